@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -248,9 +249,7 @@ async def test_a_request_whose_target_is_a_whole_url_is_forwarded(rig):
 async def test_a_far_jobs_tokens_use_up_the_limit_where_the_client_called(rig):
     key, account = await key_of(rig, tokens_per_minute=5), Account("eve", tokens_per_minute=5)
     await rig.session.post(f"{rig.urls[0]}/v1/responses", json=job(model="far"), headers=key)
-    await until(
-        lambda: rig.fronts[0]._router._quotas._tokens(account).excess(asyncio.get_running_loop().time()) > 0
-    )
+    await until(lambda: rig.fronts[0]._router._quotas._tokens(account).excess(time.monotonic()) > 0)
     assert await code_of(rig, chat(model="near"), **key) == (429, "rate_limit_exceeded")
 
 
@@ -279,3 +278,40 @@ async def test_a_call_that_a_healthy_fleet_never_answers_ends(rig, monkeypatch, 
         assert (await (rig.ask(chat(model="far")) if is_chat else rig.get(f"/v1/responses/{made['id']}")))[
             0
         ] == 503
+
+
+@with_keys
+async def test_an_overdrawn_account_resumes_a_far_reply_under_the_id_that_it_was_given(rig):
+    key, account = await key_of(rig, tokens_per_minute=5), Account("eve", tokens_per_minute=5)
+    rig.script(automatic=False)
+    async with await rig.post(chat(model="far", stream=True), **key) as broken:
+        id = broken.headers["X-Request-Id"]
+    rig.script(automatic=True)
+    rig.fronts[0]._router._quotas.charge(account, 100, time.monotonic())
+    assert (await rig.ask(chat(model="far"), id, **key))[0] == 200
+
+
+@with_keys
+async def test_far_attempts_under_one_id_count_once_where_the_client_called(rig, monkeypatch):
+    key, told = await key_of(rig, tokens_per_minute=1000), []
+    monkeypatch.setattr(rig.fronts[0]._router._quotas, "charge", lambda _, tokens, now_s: told.append(tokens))
+    rig.script(automatic=False)
+    asking = [asyncio.create_task(rig.ask(chat(model="far"), "id", **key)) for _ in range(3)]
+    await until(lambda: sum(bool(each.heading) for each in rig.fronts[1]._replies.open) == 3)
+    while not rig.started.empty():
+        rig.started.get_nowait().send()
+    usage = (await asyncio.gather(*asking))[0][1]["usage"]
+    owed = usage["total_tokens"] - usage["prompt_tokens_details"]["cached_tokens"]
+    await until(lambda: len(told) > 1 and sum(told) == owed)
+
+
+async def test_a_job_whose_id_is_bound_to_another_fleets_version_runs_there(rig):
+    await rig.arrange(*TWO_VERSIONS)
+    rig.script(automatic=False)
+    body, id = job() | {"background": False, "stream": True}, {"Idempotency-Key": "id"}
+    async with rig.session.post(f"{rig.urls[1]}/v1/responses", json=body, headers=id):
+        pass
+    rig.script(automatic=True)
+    async with sdk(rig.urls[0]) as client:
+        made = await client.responses.create(**job(), extra_headers=id)
+        assert (await ended(client, made.id)).system_fingerprint == rig.models[1].version

@@ -2,11 +2,13 @@
 
 import asyncio
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from shoal.cluster.endings import effects
 from shoal.cluster.fleets import Fleet
-from shoal.cluster.state import overwrite
+from shoal.cluster.state import STATE_KEY, State, overwrite, read_all_members
 from shoal.front.accounts.keys import Account, Limits
 from shoal.front.fleets.choice import Home, keeper_of
 from tests.front.fleets.test_forwarding import ONE_MODEL, code_of
@@ -68,4 +70,16 @@ async def test_an_account_stays_closed_only_when_the_store_goes_back(rig):
 def test_a_job_from_before_there_were_fleets_goes_to_one_with_the_first_fleets_model():
     fleets = [Fleet("main", model="a", is_away=True), Fleet("empty"), Fleet("twin", model="a")]
     assert keeper_of(Home(), "", fleets).name == "twin"
-    assert keeper_of(Home(), "", fleets[1:]) is None
+    assert keeper_of(Home(), "", [fleets[0], Fleet("other", model="b")]) is None
+    assert keeper_of(Home(), "", fleets[1:]).name == "twin"  # There never was a `main`, or it is forgotten.
+    assert keeper_of(Home(is_closed=True), "", fleets[1:]) is None
+
+
+async def test_a_forgotten_fleet_keeps_its_serial_and_no_members(rig):
+    near = rig.roles[0]
+    near.fleets = near.fleets[0], replace(near.fleets[1], is_away=True, serial=7, members=("c1",))
+    key = {"Authorization": f"Bearer {near.secrets.admin_key}"}
+    assert (await rig.session.delete(f"{rig.urls[0]}/v1/fleets/far", headers=key)).status == 200
+    record = await rig.store.get(f"fleet/far/{STATE_KEY}")
+    assert msgspec.msgpack.decode(record.value, type=State).map.serial == 7
+    assert not await read_all_members(rig.store)

@@ -130,9 +130,11 @@ def for_device(device: str, own: str, fleets: Sequence[Fleet], may_be_invited: b
 
 
 def is_like(home: Home, fleet: Fleet, fleets: Sequence[Fleet]) -> bool:
-    # A job from before there were fleets names no model.
-    model = home.model or next((each.model for each in fleets if each.name == home.fleet), "")
-    return bool(model) and (fleet.model, fleet.is_closed) == (model, home.is_closed)
+    if home.model:
+        return (fleet.model, fleet.is_closed) == (home.model, home.is_closed)
+    # A job from before there were fleets names no model, and its fleet may have got a name since.
+    model = next((each.model for each in fleets if each.name == home.fleet), default_model(fleets))
+    return bool(model) and fleet.model == model and (fleet.is_closed or not home.is_closed)
 
 
 def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None:

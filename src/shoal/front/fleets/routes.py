@@ -2,16 +2,18 @@
 
 from collections.abc import Awaitable, Callable
 
+import msgspec
 from aiohttp import web
 
 from shoal.cluster.fleets import CARDS_PREFIX, Fleet
-from shoal.cluster.state import STATE_KEY
+from shoal.cluster.state import STATE_KEY, State, overwrite
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
 from shoal.front.ids.records import patiently
 from shoal.process.role import Role
 from shoal.store.base import Store
 from shoal.store.fleets import prefix_of
+from shoal.wire.cluster_map import ClusterMap
 
 
 class FleetRoutes:
@@ -43,6 +45,16 @@ class FleetRoutes:
         """What was published to it stays, so it serves that again if it does return."""
         if not (fleet := await self._named(request)).is_away:
             raise ApiError(409, "fleet_live", f"The fleet {fleet.name} is still heard from. Stop it first.")
-        await patiently(lambda: self._store.delete(prefix_of(fleet.name) + STATE_KEY))
+        # Its serial stays, by which a restore tells the later of two states.
+        bare = State(
+            ClusterMap(fleet.epoch, fleet.serial, "", [], [], [], [], [], None),
+            [],
+            {},
+            None,
+            fleet=fleet.name,
+        )
+        await patiently(
+            lambda: overwrite(self._store, prefix_of(fleet.name) + STATE_KEY, msgspec.msgpack.encode(bare))
+        )
         await patiently(lambda: self._store.delete(CARDS_PREFIX + fleet.name))
         return json_response({"forgotten": fleet.name})

@@ -1,9 +1,9 @@
 """Takes a request to the fleets that may answer it, one after another, until one does not refuse."""
 
 import asyncio
+import contextlib
 import math
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -23,6 +23,7 @@ from shoal.front.requests.attempt import Attempt
 from shoal.front.requests.crossing import Call, Crossings, Decision, Lost, Refused, Unsent
 from shoal.front.requests.events import EventStream, OpenResponse
 from shoal.front.requests.exchange import QUEUE_SILENT_S, WAITED_HEADER, Exchange
+from shoal.front.requests.far_use import FarUse, Use
 from shoal.process.role import Role
 from shoal.runtime.tracebacks import drop_locals
 from shoal.store.base import Store
@@ -57,9 +58,7 @@ class Router:
         self.fleets, self.crossings = admission.fleets, Crossings(role, store)
         self._admission = admission
         self._role, self._quotas, self._is_ready = role, quotas, is_ready
-        # Forwarded attempts under a limit of tokens, with their senders and what those were told.
-        self._metered: dict[Attempt, tuple[str, int]] = {}
-        self._untold: dict[str, Counter[tuple[str, int]]] = {}  # By sender, and by account with its limit.
+        self._far_use = FarUse()
         self._telling: set[asyncio.Task[None]] = set()
         self._passing: set[OpenResponse] = set()  # The open ones that no exchange has.
 
@@ -93,9 +92,7 @@ class Router:
         self.crossings.tick(now_s)
         for outlet in self._passing:
             outlet.tick(lambda: "keep-alive")
-        for attempt in self._metered:
-            self._note_use(attempt)
-        self._tell_use()
+        self._tell_use(self._far_use.news(now_s))
 
     async def answer(
         self,
@@ -182,21 +179,22 @@ class Router:
         """A forwarded request's tokens also count against the limit where its client called."""
         if not attempt.account.tokens_per_minute or sender in ("", self._role.settings.name):
             return await answer
-        self._metered[attempt] = sender, 0
+        debt = self._far_use.begin(sender, attempt)
         try:
             return await answer
         finally:
-            self._note_use(attempt)
-            del self._metered[attempt]
-            self._tell_use()
+            self._tell_use(self._far_use.end(debt, time.monotonic()))
 
     async def _check_tokens(self, attempt: Attempt) -> None:
         """What refuses a new request does not refuse one that was accepted before."""
         try:
             self._quotas.check_tokens(attempt.account, time.monotonic())
         except ApiError:
-            if not await self._admission.known(attempt):
-                raise
+            with contextlib.suppress(
+                errors.Elsewhere
+            ):  # Only a fleet with its version can check a signed id.
+                if not await self._admission.known(attempt):
+                    raise
 
     def _ways(self, fleets: Iterable[Fleet]) -> list[Way | None]:
         return choice.ways(fleets, self.fleets.own, self._is_ready(), self._role.neighbours)
@@ -219,14 +217,7 @@ class Router:
         exchange.outcome = "forwarded"
         return response
 
-    def _note_use(self, attempt: Attempt) -> None:
-        (sender, told), account = self._metered[attempt], attempt.account
-        if attempt.meter and (used := attempt.meter.reading.charged) > told:
-            self._untold.setdefault(sender, Counter())[account.name, account.tokens_per_minute] += used - told
-            self._metered[attempt] = sender, used
-
-    def _tell_use(self) -> None:
-        untold, self._untold = self._untold, {}
+    def _tell_use(self, untold: dict[str, Use]) -> None:
         for way in (Way(fleet.name, each) for fleet in self.fleets.all for each in fleet.entrances):
             if use := untold.get(way.entrance.coordinator):
                 task = asyncio.create_task(self.crossings.tell(way, USE_PATH, list(use.items())))
