@@ -144,7 +144,10 @@ def run_experts(
     compute: expert.Compute = expert.compute,
 ) -> bytes:
     """What the fleet does for one step: from the trunk's rows to `expert_output`."""
-    hidden = slices[0].hidden
-    count = len(rows) // row_bytes(hidden, top_k)
-    sums, _ = compute(slices, HEADER.pack(count, count * top_k, floor, SUMS) + rows)
-    return proof.mix_totals(sums, hidden)
+    hidden, sums = slices[0].hidden, []
+    size = row_bytes(hidden, top_k)
+    most = expert_numpy.MAX_CALL_VALUES // (hidden + 2 * top_k * slices[0].intermediate) * size
+    for start in range(0, len(rows), most):
+        count = len(part := rows[start : start + most]) // size
+        sums.append(compute(slices, HEADER.pack(count, count * top_k, floor, SUMS) + part)[0])
+    return proof.mix_totals(b"".join(sums), hidden)
