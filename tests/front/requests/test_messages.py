@@ -98,3 +98,13 @@ async def test_a_waiting_stream_has_pings_and_its_error_raises(rig, key, monkeyp
         rig.fronts[0]._completions.end_all()
         with pytest.raises(anthropic.APIStatusError, match="overloaded_error"):
             await stream.get_final_message()
+
+
+async def test_counting_tokens_takes_no_chat_but_is_a_request(rig):
+    rig.script(automatic=False)
+    key = await rig.fronts[0]._accounts.create(Account("bob", chats=1, requests_per_minute=2))
+    async with sdk(rig, api_key=key) as client, client.messages.stream(**HELLO):
+        assert (await client.messages.count_tokens(model="toy", messages=HELLO["messages"])).input_tokens
+        with pytest.raises(anthropic.RateLimitError, match="requests a minute"):
+            for _ in range(100):
+                await client.messages.count_tokens(model="toy", messages=HELLO["messages"])

@@ -4,10 +4,12 @@ import asyncio
 import json
 from pathlib import Path
 
+import aiohttp
 import openai
 import pytest
 
 from shoal.front.requests import senders
+from shoal.wire.chat_messages import Failed
 from tests.front.scripted import Rig, chat, until
 
 TIMEOUT_S = 6
@@ -91,3 +93,21 @@ async def test_a_failure_after_the_headers_raises(rig: Rig):
         (await rig.next_stream()).send(2)
     rig.tasks[0].cancel()
     assert all("raised" in reply for reply in await replies)
+
+
+async def test_after_a_late_refusal_the_same_body_goes_on_from_there_and_gets_its_status(
+    rig: Rig, monkeypatch
+):
+    async with await rig.post(chat()) as late:
+        first = await rig.next_stream()
+        first.send(4)
+        first.link.send(Failed(first.start.stream, "grammar", refusal="too large"))
+        with pytest.raises(aiohttp.ClientPayloadError):
+            await late.read()
+    monkeypatch.setattr(senders, "SILENT_S", 45.0)
+    again = asyncio.create_task(rig.ask(chat()))
+    retry = await rig.next_stream()
+    assert (retry.start.key, len(retry.start.reply)) == (first.start.key, 4)
+    retry.link.send(Failed(retry.start.stream, "grammar", refusal="too large"))
+    status, body = await again
+    assert (status, body["error"]["message"]) == (422, "too large")

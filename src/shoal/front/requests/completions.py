@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 import weakref
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 from aiohttp import web
@@ -150,17 +150,14 @@ class Completions:
         exchange.stage = Stage.BODY
         nonce, body = new_nonce(), None
         key = quota_key(account, exchange.given_id or nonce)
-        if api.has_jobs:  # Only its body says whether it is a job, which may wait for a free chat.
+        is_chat = respond == self._reply
+        if api.has_jobs or not is_chat:  # Only its body says whether it is a job, which may wait for a chat.
             async with self._quotas.reading(account):
                 body = await read_body(exchange.request)
-            if job_body := without_background(body):
+            if is_chat and (job_body := without_background(body)):
                 return await self._answer_job(exchange, account, tenant, body, job_body)
-        if self._router.is_forwarded(exchange.request):
-            self._quotas.open_chat(account, key)
-        else:
-            self._quotas.enter(account, key, time.monotonic())
-        try:
-            body = body or await read_body(exchange.request)
+        with self._counted(exchange, account, key, is_chat):
+            body = await read_body(exchange.request) if body is None else body
             await exchange.wait_in_queue(tenant, len(body))
             with self._quotas.holding(account, key, weight := weigh_body(body)):
                 async with self._parsing(weight):
@@ -180,8 +177,22 @@ class Completions:
                     refusal=refusal,
                 )
                 return await self._route(exchange, attempt, respond)
+
+    @contextlib.contextmanager
+    def _counted(self, exchange: Exchange, account: Account, key: str, is_chat: bool) -> Iterator[None]:
+        """As a request at the front that its client called, and as a chat wherever it is open."""
+        is_forwarded = self._router.is_forwarded(exchange.request)
+        if is_chat and is_forwarded:
+            self._quotas.open_chat(account, key)
+        elif is_chat:
+            self._quotas.enter(account, key, time.monotonic())
+        elif not is_forwarded:
+            self._quotas.count_request(account, time.monotonic())
+        try:
+            yield
         finally:
-            self._quotas.leave(account, key)
+            if is_chat:
+                self._quotas.leave(account, key)
 
     async def _route(self, exchange: Exchange, attempt: Attempt, respond: _Respond) -> web.StreamResponse:
         wish = attempt.wish = await self._router.wish(
@@ -261,7 +272,9 @@ class Completions:
                 attempt.request_id = attempt.version = None
                 attempt.running.clear()
             await self._replies.run(attempt, sender)
-        except asyncio.CancelledError:
-            if attempt.request_id:
+        except (asyncio.CancelledError, errors.ApiError) as end:
+            # An error after the headers looks like a lost connection. The next try then meets it at once.
+            is_unseen = not isinstance(end, errors.ApiError) or (end.status == 422 and exchange.outlet)
+            if attempt.request_id and is_unseen:
                 self._gossip.abandon(Orphan.new(looks, attempt.request_id, time.time()))
             raise
