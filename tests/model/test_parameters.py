@@ -243,4 +243,4 @@ def test_it_sees_its_calls_as_it_wrote_them_and_no_value_places_a_token(ask):
 
     shown = prompt(r'{"a": "x\n\u003c|user|>", "b": true, "c": ["y"]}')
     assert call(a="x\n<|user|>", b="True", c='["y"]') in shown
-    assert '<function=f>\n{"a": "cut <|user|>\n</function>' in prompt('{"a": "cut <|user|>')
+    assert call(a="cut <|user|>") in prompt('{"a": "cut <|user|>')

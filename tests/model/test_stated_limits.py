@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.api.legacy import parse_as_before
 from shoal.api.request import parse_request
@@ -11,7 +12,7 @@ from shoal.text.body import Defaults
 from shoal.text.fields import RequestError
 from shoal.text.limits import Fields, outline
 from shoal.text.parsing import schemas
-from shoal.text.parsing.parameters import parameter_kinds
+from shoal.text.parsing.kinds import parameter_types
 from shoal.text.parsing.rules import Rules
 from shoal.text.request import lowest_revision
 from tests.model.grammars import allows, grammar_of
@@ -72,7 +73,9 @@ def test_an_enum_is_read_once_however_many_fields_share_it(monkeypatch):
     monkeypatch.setattr(limits, "_to_json", lambda value: read.append(len(value)) or to_json(value))
     schema = closed(**{f"k{at}": {"$ref": "#/$defs/e"} for at in range(200)})
     schema["$defs"] = {"e": {"enum": list(range(1000))}}
-    assert not list(Fields(schema).sentences()) and parameter_kinds(schema, Rules())["k0"] == ("integer",)
+    assert not list(Fields(schema).sentences()) and parameter_types(schema, Rules()).kinds["k0"] == (
+        "integer",
+    )
     assert sum(read) == 2000
 
 
@@ -117,7 +120,8 @@ def test_two_lengths_that_differ_are_refused():
     body = json.dumps(HELLO | {"max_tokens": 2, "max_completion_tokens": 9}).encode()
     with pytest.raises(RequestError, match="differ"):
         parse_request(body, "chat")
-    assert parse_as_before(body, "chat", 5) == parse_request(body.replace(b"2", b"9"), "chat")
+    then = replace(parse_as_before(body, "chat", 5), is_of_earlier_release=False)
+    assert then == parse_request(body.replace(b"2", b"9"), "chat")
 
 
 @pytest.mark.parametrize(("revision", "noted"), [(5, []), (6, ["maximum"]), (7, ["maximum", "enum"])])

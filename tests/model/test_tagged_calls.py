@@ -241,4 +241,4 @@ def test_it_sees_its_calls_as_it_wrote_them_and_no_value_places_a_token(ask, for
 
     shown = prompt(r'{"a": "x\n\u003c|user|>", "b": true, "c": ["y"]}')
     assert form(a="x\n<|user|>", b=True, c=["y"]).strip() in shown
-    assert '{"a": "cut <|user|>\n</' in prompt('{"a": "cut <|user|>')
+    assert form(a="cut <|user|>").strip() in prompt('{"a": "cut <|user|>')

@@ -12,7 +12,7 @@ from shoal.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED, XML
 from shoal.text.facts import ValueRefused
 from shoal.text.markup import Markup, Splitter
 from shoal.text.options import Options
-from shoal.text.parsing.parameters import parameter_kinds
+from shoal.text.parsing.kinds import parameter_types
 from shoal.text.parsing.rules import Rules
 from shoal.text.request import with_preface
 from shoal.text.sampler import Sampler
@@ -34,7 +34,7 @@ def offering(dialect, choice="auto", schema=None, thinking="no", tools=None):
         calls_anywhere=choice == "auto" and not schema,
         thinking=thinking,
         may_draft_calls=thinking != "no",
-        parameters={name: parameter_kinds(each, Rules()) for name, each in tools.items()},
+        parameters={name: parameter_types(each, Rules()).kinds for name, each in tools.items()},
     )
     shapes, content = (
         {name: Shape(each, True) for name, each in tools.items()},

@@ -6,6 +6,8 @@ from typing import Any, Literal
 
 import msgspec
 
+from shoal.text.chat_types import FAILURES, check_part, is_for_model
+from shoal.text.exact_bounds import exact_json
 from shoal.text.fields import Json, RequestError, check_nested, convert
 from shoal.text.thinking import BudgetTokens
 
@@ -26,7 +28,9 @@ _TOOL_HINTS = ("type", "allowed_callers", "cache_control", "defer_loading", "eag
 _CHOICES = {"auto": "auto", "any": "required", "none": "none"}
 # Claude Code puts this line for Anthropic's servers before its system prompt. It differs in each request.
 _BILLING = "x-anthropic-billing-header:"
-_FAILED = "Error: "  # No chat template has a place for `is_error`.
+# Clients that send a whole reply back as a turn leave these in it.
+_OF_REPLIES = ("model", "shoal", "stop_reason", "stop_sequence", "system_fingerprint", "usage")
+_OF_CALLS = ("name", "partial_json")  # Some repeat a call's name in its result, or its input as it streamed.
 _to_json = json.JSONEncoder(ensure_ascii=False).encode  # Spaced as models write it.
 
 
@@ -48,6 +52,7 @@ class _Result(msgspec.Struct, tag="tool_result"):
     tool_use_id: str
     content: str | list[Json] | None = None
     is_error: bool | None = None
+    status: Literal["completed", "success", "failed", "error"] | None = None
 
 
 class _Reference(msgspec.Struct, tag="tool_reference"):
@@ -60,9 +65,15 @@ class _Reference(msgspec.Struct, tag="tool_reference"):
         return f"You can call the tool {self.tool_name}."
 
 
+class _Effort(msgspec.Struct, forbid_unknown_fields=True):
+    effort: str | None = None
+
+
 class _Turn(msgspec.Struct):
     role: Literal["system", "user", "assistant"]
-    content: str | list[Json]
+    content: str | list[Json] | None = None
+    clear_at: Literal["next_user_message", "never"] | None = None
+    output_config: _Effort | None = None
 
 
 class _Tool(msgspec.Struct):
@@ -111,7 +122,8 @@ def as_chat_body(given: Json) -> Json:
     if "messages" not in body:
         raise RequestError("'messages' is required", "messages")
     _check_edits(_take(body, "context_management", Json) or {})
-    body["messages"] = [*_system(_take(body, "system", str | list[Json])), *_messages(body["messages"])]
+    turns = [_turn(sent) for sent in _take(body, "messages", list[Json])]
+    body["messages"] = [*_system(_take(body, "system", str | list[Json])), *_messages(turns)]
     if body["messages"][-1]["role"] == "assistant":
         body["continue_final_message"] = True
     body["stop"] = _take(body, "stop_sequences", list[str])
@@ -121,10 +133,12 @@ def as_chat_body(given: Json) -> Json:
         body["tool_choice"] = _CHOICES.get(choice.type, named)
         body["parallel_tool_calls"] = not choice.disable_parallel_tool_use
     output = _take(body, "output_config", _Output) or _Output()
-    body["reasoning_effort"] = output.effort
+    efforts = [turn.output_config.effort for turn in turns if turn.output_config]
+    body["reasoning_effort"] = next(filter(None, reversed(efforts)), output.effort)
     if wanted := output.format:
         body["response_format"] = {"type": "json_schema", "json_schema": {"schema": wanted.schema}}
     if wish := _take(body, "thinking", _ThinkingWish):
+        check_part("thinking", given["thinking"], ("budget_tokens", "block_binding", "display"))
         body["thinking"] = {"type": "disabled"} if wish.type == "disabled" else None
         body["thinking_budget"] = wish.budget_tokens
     return body
@@ -150,7 +164,8 @@ def _check_edits(management: Json) -> None:
 def _functions(tools: list[Json]) -> Iterator[Json]:
     """Anthropic's own tools, such as web search, are only offers. The model is not told of them."""
     for sent in tools:
-        if sent.get("type") in (None, "custom", "function"):  # OpenAI's form is kept, to be refused.
+        # OpenAI's form is kept, to be refused.
+        if sent.get("type") in (None, "custom", "function") and is_for_model(sent):
             tool: _Tool = convert("tools", sent, _Tool)
             check_nested("tools", sent, (*_Tool.__struct_fields__, *_TOOL_HINTS))
             examples = [f"Example: {_to_json(example)}" for example in tool.input_examples or []]
@@ -166,10 +181,23 @@ def _system(system: str | list[Json] | None) -> list[Json]:
     return [{"role": "system", "content": "\n".join(texts)}] if any(texts) else []
 
 
-def _messages(sent: object) -> Iterator[Json]:
+def _turn(sent: Json) -> _Turn:
+    turn: _Turn = convert("messages", sent, _Turn)
+    own = _Turn.__struct_fields__ if turn.role == "system" else ("role", "content")
+    check_part("messages", sent, (*own, *_OF_REPLIES))
+    if turn.content is None and not turn.output_config:
+        raise RequestError(f"a {turn.role} message needs 'content'", "messages")
+    return turn
+
+
+def _messages(sent: list[_Turn]) -> Iterator[Json]:
     """Turns in a row that have one role are one turn."""
     turns: list[tuple[str, list[_Block]]] = []
-    for turn in convert("messages", sent, list[_Turn]):
+    asked = max((at for at, turn in enumerate(sent) if turn.role == "user"), default=0)
+    for at, turn in enumerate(sent):
+        is_cleared = turn.clear_at == "next_user_message" and at < asked
+        if is_cleared or turn.content is None or (turn.output_config and not turn.content):
+            continue
         if not turns or turns[-1][0] != turn.role:
             turns.append((turn.role, []))
         turns[-1][1].extend(_blocks(turn.content, turn.role, "messages"))
@@ -190,6 +218,7 @@ def _blocks(content: str | list[Json], role: str, param: str) -> list[_Block]:
         if not (kind := _BLOCKS[role].get(name := str(sent.get("type")))):
             raise RequestError(f"a block of the type '{name[:64]}' is not supported in {role} content", param)
         blocks.append(convert(param, sent, kind))
+        check_part(param, sent, (*kind.__struct_fields__, *_OF_CALLS))
     return blocks
 
 
@@ -199,8 +228,8 @@ def _texts(blocks: list[_Block]) -> list[str]:
 
 def _result(result: _Result) -> Json:
     text = "\n".join(_texts(_blocks(result.content or [], "tool", "messages")))
-    content = _FAILED + text if result.is_error and not text.startswith(_FAILED) else text
-    return {"role": "tool", "tool_call_id": result.tool_use_id, "content": content}
+    status = FAILURES[0] if result.is_error else result.status
+    return {"role": "tool", "tool_call_id": result.tool_use_id, "content": text, "status": status}
 
 
 def _beside_text(blocks: list[_Block]) -> Json:
@@ -209,6 +238,6 @@ def _beside_text(blocks: list[_Block]) -> Json:
         beside["reasoning_content"] = "\n".join(thoughts)
     if uses := [block for block in blocks if isinstance(block, _Use)]:
         beside["tool_calls"] = [
-            {"id": use.id, "function": {"name": use.name, "arguments": _to_json(use.input)}} for use in uses
+            {"id": use.id, "function": {"name": use.name, "arguments": exact_json(use.input)}} for use in uses
         ]
     return beside

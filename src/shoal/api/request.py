@@ -1,7 +1,7 @@
 """Reads and checks request bodies. Those of the other APIs are read as the chats that mean the same."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Annotated, Any
 
 import msgspec
@@ -18,7 +18,7 @@ from shoal.text.chat_types import (
     check_places,
     is_read_anew,
 )
-from shoal.text.exact_bounds import with_exact_bounds, with_exact_nested
+from shoal.text.exact_bounds import exact_float, has_long_decimal, with_exact_bounds, with_exact_nested
 from shoal.text.fields import Json, RequestError, check_fields, convert, decode_body
 from shoal.text.options import Options
 from shoal.text.thinking import BudgetTokens, with_plain_names
@@ -38,6 +38,7 @@ _Logprobs = Annotated[int, Meta(ge=0, le=MAX_LOGPROBS)]
 _Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
 _TokenId = Annotated[str, Meta(pattern=r"\A[0-9]{1,7}\Z")]
 _OUR_VARIABLES = {"messages", "tools", "add_generation_prompt"}
+_decode_exactly = msgspec.json.Decoder(Json, float_hook=exact_float).decode
 
 
 class _StreamOptions(msgspec.Struct):
@@ -94,21 +95,30 @@ _COMPLETION_TYPES: dict[str, Any] = {
 
 
 def parse_request(body: bytes, kind: Kind) -> Request:
-    request = parse_as_sent(given := decode_body(body), kind)
-    if kind == "chat" and given.get("max_tokens") not in (None, request.max_tokens):
-        raise RequestError("'max_tokens' and 'max_completion_tokens' differ: give only one", "max_tokens")
+    given = decode_body(body)
+    if kind == "message" and "messages" in given and has_long_decimal(body):  # In an earlier call's input.
+        given["messages"] = _decode_exactly(body)["messages"]
+    request = parse_as_sent(given, kind)
+    check_lengths(given, request)
     return with_long_decimals(request, body, REPLY_REVISION)
 
 
-def with_long_decimals(request: Request, body: bytes, revision: int) -> Request:
-    """Revision 6 noted them in bounds, 7 in constants too, and 8 within those."""
+def check_lengths(given: Json, request: Request) -> None:
+    if request.kind == "chat" and given.get("max_tokens") not in (None, request.max_tokens):
+        raise RequestError("'max_tokens' and 'max_completion_tokens' differ: give only one", "max_tokens")
+
+
+def with_long_decimals(
+    request: Request, body: bytes, revision: int, heeded: Callable[[Json], Json] = dict
+) -> Request:
+    """Revision 6 noted them in bounds, 7 in constants too, and 8 within those. It read what is `heeded`."""
     if revision < 6 or not (request.extras.schema or request.extras.may_call):
         return request
     noted = with_exact_bounds(body, with_constants=revision >= 7)
     nested = with_exact_nested(noted) if revision >= 8 else None
     if noted == body and not nested:
         return request
-    exact = parse_as_sent(nested or decode_body(noted), request.kind).extras
+    exact = parse_as_sent(heeded(nested or decode_body(noted)), request.kind).extras
     extras = replace(request.extras, schema=exact.schema, tools=exact.tools)
     return replace(request, extras=extras)
 

@@ -5,11 +5,14 @@ from typing import Any, Literal
 
 import msgspec
 
+from shoal.text.chat_types import check_part, is_for_model
 from shoal.text.fields import Json, RequestError, check_nested, convert
 
 _STATELESS = "this server keeps no responses: send the whole conversation as 'input', with 'store' false"
 _REFUSED = ("messages", "n", "logprobs", "top_logprobs")
 CHAT_NAMES = ("max_completion_tokens", "reasoning_effort")  # Heeded since revision 2.
+# A result may repeat its call's name. Whether a call ran beside the reply shows in the order of the items.
+_OF_CALLS = ("async", "created_by", "name", "namespace", "parsed_arguments")
 OWN_NAMES = {
     "messages": "input",
     "max_completion_tokens": "max_output_tokens",
@@ -39,12 +42,16 @@ class _Call(msgspec.Struct, tag="function_call"):
 class _Output(msgspec.Struct, tag="function_call_output"):
     call_id: str
     output: str | list[_Part]
+    status: Any = None
 
 
 class _Reasoning(msgspec.Struct, tag="reasoning"):
     content: list[_Part] | None = None
     summary: list[_Part] | None = None
     encrypted_content: str | None = None
+
+
+_Item = _Message | _Call | _Output | _Reasoning
 
 
 class _Namespace(msgspec.Struct):
@@ -77,7 +84,8 @@ def as_chat_body(given: Json) -> Json:
     _rename(body, "reasoning_effort", reasoning.get("effort"))
     body["reasoning"] = {"max_tokens": reasoning.get("max_tokens")}
     _rename(body, "verbosity", text.get("verbosity"))
-    body["tools"] = [_nested(tool, "function") for tool in _functions(_take(body, "tools", list[Json], []))]
+    offered = filter(is_for_model, _functions(_take(body, "tools", list[Json], [])))
+    body["tools"] = [_nested(tool | {"allowed_callers": None}, "function") for tool in offered]
     if isinstance(choice := body.get("tool_choice"), dict):
         chosen = _qualified(choice.get("namespace"), choice.get("name"))
         body["tool_choice"] = _nested(choice | {"name": chosen}, "function")
@@ -123,6 +131,7 @@ def _functions(tools: list[Json]) -> Iterator[Json]:
     for tool in tools:
         if tool.get("type") == "namespace":
             namespace: _Namespace = convert("tools", tool, _Namespace)
+            check_part("tools", tool, (*_Namespace.__struct_fields__, "defer_loading"))
             about = [namespace.description]  # Said once, with its first function.
             for function in filter(_is_function, namespace.tools):
                 description = convert("tools", function.get("description"), str | None)
@@ -149,12 +158,13 @@ def _messages(items: str | list[Json]) -> list[Json]:
     for sent in items:
         if sent.get("type") == "item_reference":
             raise RequestError(_STATELESS, "input")
-        match convert("input", {"type": "message"} | sent, _Message | _Call | _Output | _Reasoning):
+        match _item(sent):
             case _Message(role, content):
                 thought = thought if role == "assistant" else None
                 messages.append({"reasoning_content": thought} | sent | {"content": _joined(content)})
-            case _Output(call_id, output):
-                messages.append({"role": "tool", "tool_call_id": call_id, "content": _joined(output)})
+            case _Output(call_id, output, status):
+                result = {"tool_call_id": call_id, "content": _joined(output), "status": status}
+                messages.append({"role": "tool", **result})
                 thought = None
             case _Reasoning(parts, summary, encrypted):
                 thought = _joined(parts or summary or [])
@@ -170,6 +180,16 @@ def _messages(items: str | list[Json]) -> list[Json]:
                 messages[-1].setdefault("tool_calls", []).append(call)
                 messages[-1]["reasoning_content"] = thought
     return messages
+
+
+def _item(sent: Json) -> _Item:
+    item: _Item = convert("input", {"type": "message"} | sent, _Item)
+    if not isinstance(item, _Message):  # Its keys are checked as a chat's.
+        check_part("input", sent, (*item.__struct_fields__, *_OF_CALLS))
+    for parts in map(sent.get, {"content", "output", "summary"}.intersection(item.__struct_fields__)):
+        for part in parts if isinstance(parts, list) else []:
+            check_part("input", part, ["text"])
+    return item
 
 
 def _joined(content: str | list[_Part]) -> str:

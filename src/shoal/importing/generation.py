@@ -9,6 +9,7 @@ from tokenizers import Tokenizer
 from shoal.importing.settings import refuse_unread
 from shoal.importing.source import read_json
 from shoal.model.format import ChatTemplate, Index, Size
+from shoal.text.tokenizer import may_be_leftover
 
 DEFAULT_MAX_TOKENS = 32_768  # Only a reply that runs on should meet it.
 
@@ -53,12 +54,14 @@ def read_generation(folder: Path, tokenizer: Tokenizer, chat: ChatTemplate) -> G
     if settings.do_sample is False:
         sampling["temperature"] = 0.0
     config = read_json(folder / "config.json", _Config)
-    # A checkpoint may name its stop tokens in any of these places.
-    stop_tokens = {
-        tokenizer.token_to_id(chat.variables.get("eos_token") or ""),
-        *config.tokens(),
-        *config.text_config.tokens(),
-        *settings.tokens(),
-    }
-    stops = sorted(token for token in stop_tokens if token is not None)
+    # A checkpoint may name its stop tokens in any of these places. But config.json may have a leftover,
+    # so where generation_config.json names some, the token of a piece of text counts only there.
+    of_config = {*config.tokens(), *config.text_config.tokens()}
+    if settings.eos_token_id is not None:
+        of_config &= tokenizer.get_added_tokens_decoder().keys()
+    named = {tokenizer.token_to_id(chat.variables.get("eos_token") or ""), *of_config, *settings.tokens()}
+    stops = sorted(token for token in named if token is not None)
+    characters = [token for token in stops if may_be_leftover(token, tokenizer)]
+    if settings.eos_token_id is not None and characters != stops:
+        stops = sorted(stops + characters)  # Twice, or a reader would take them for leftovers.
     return Generation(stops, settings.max_new_tokens or DEFAULT_MAX_TOKENS, sampling)

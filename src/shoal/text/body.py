@@ -95,6 +95,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True):
     has_prefix: bool  # DeepSeek's way to ask for what `extras.continues` does.
     has_chat_names: bool = False  # A response that names a parameter as a chat does.
     has_messages_read_anew: bool = False  # Releases before revision 4 passed over a part of them.
+    is_of_earlier_release: bool = False  # Its id is, so its reply's text is trimmed as it was then.
     default_max_tokens: int = 0  # As in `Defaults`.
     echoed: Json = {}  # What a response repeats of its request. The answer does not depend on it.
     revision: int = 0

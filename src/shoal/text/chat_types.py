@@ -1,5 +1,6 @@
 """The nested parts of a chat request: messages, tools and response formats."""
 
+from collections.abc import Collection
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -18,6 +19,9 @@ _NOTES = {
     *("annotations", "cache_control", "created_at", "id", "index", "metadata", "parsed", "phase"),
     *("provider_specific_fields", "status", "timestamp", "tool_name", "type"),
 }
+_NOTES_OF_PARTS = {"citations", "logprobs", "parsed_output", "prompt_cache_breakpoint", "signature"}
+_FAILED = "Error: "  # No chat template has a place for a result's failure.
+FAILURES = ("failed", "error")  # As a result's `status`.
 _THOUGHT_NAMES = ("reasoning_content", "reasoning", "reasoning_text", "thinking")
 _THOUGHT_COPIES = ("reasoning_details", "thinking_blocks")  # Gateways send these beside the thought's text.
 
@@ -49,6 +53,7 @@ class SentMessage(msgspec.Struct):
     reasoning_text: str | None = None
     thinking: str | None = None
     prefix: Any = None
+    status: Any = None
 
     def plain(self) -> Message:
         """The template decides whether to show its thought and its name, as in `transformers`."""
@@ -63,6 +68,8 @@ class SentMessage(msgspec.Struct):
             content = "\n".join(part.text for part in content)
         message: Message = {"role": "system" if self.role == "developer" else self.role}
         message["content"] = "\n".join(filter(None, [content, self.refusal]))
+        if self.role == "tool" and self.status in FAILURES and not message["content"].startswith(_FAILED):
+            message["content"] = _FAILED + message["content"]
         if self.role == "tool" and self.tool_call_id is not None:
             message["tool_call_id"] = self.tool_call_id
         if self.tool_calls:
@@ -151,10 +158,15 @@ def check_places(given: Json) -> None:
     for message in given.get("messages") or []:
         copies = _THOUGHT_COPIES if any(map(message.get, _THOUGHT_NAMES)) else ()
         _check_filled(message, _MESSAGE_KEYS.union(copies) if copies else _MESSAGE_KEYS)
+        for part in message["content"] if isinstance(message.get("content"), list) else []:
+            check_part("messages", part, ["text"])
         for call in message.get("tool_calls") or []:
             _check_filled(call, {"function", *_NOTES})
             _check_filled(call["function"], {"name", "description", "arguments", "parsed_arguments"})
     convert("parallel_tool_calls", given.get("parallel_tool_calls"), bool | None)
+    if isinstance(choice := given.get("tool_choice"), dict):
+        check_part("tool_choice", choice, ["function"])
+        check_part("tool_choice", choice["function"], ["name", "namespace", "description", "parameters"])
     if wanted := given.get("response_format"):
         has_schema = wanted["type"] == "json_schema"
         check_nested("response_format", wanted, ["type", *["json_schema"] * has_schema])
@@ -165,6 +177,21 @@ def check_places(given: Json) -> None:
             key: value for key, value in tool["function"].items() if value and type(value) in (dict, list)
         }
         check_nested("tools", schemas, {"parameters", *_HINTS})
+
+
+def check_part(param: str, part: Json, read: Collection[str]) -> None:
+    """Each key of a block, an item or a turn is one that is `read`, a note that changes nothing, or empty."""
+    unread = {key: value for key, value in part.items() if key not in read and value not in ("", [], {})}
+    if unread.get("caller") == {"type": "direct"}:
+        del unread["caller"]
+    if unread:
+        check_nested(param, unread, _NOTES | _NOTES_OF_PARTS)
+
+
+def is_for_model(tool: Json) -> bool:
+    """Otherwise only code that the model runs may call it, and no such code runs here."""
+    callers = convert("tools", tool.get("allowed_callers"), list[str] | None)
+    return callers is None or "direct" in callers
 
 
 def _check_filled(part: Json, known: set[str]) -> None:

@@ -11,6 +11,7 @@ from shoal.text.body import Extras, Tools
 from shoal.text.chat_types import Arguments, Function, Message
 from shoal.text.continuing import encode_continued
 from shoal.text.dialect import BARE, LISTED, NUMBERED, TAGGED, Dialect, dialect_of
+from shoal.text.earlier_calls import members_of
 from shoal.text.fields import Json, RequestError, is_too_deep
 from shoal.text.limits import Fields, outline
 from shoal.text.results import with_numbered_ids, with_results_in_order
@@ -141,19 +142,15 @@ def as_template_takes(messages: list[Message], text: Text) -> list[Message]:
     """Most take calls as clients send them."""
     dialect = dialect_of(text.chat_template)
     if dialect.tags:
-        return [
-            _with_arguments_parsed(each, dialect, text) if "tool_calls" in each else each for each in messages
-        ]
+        return [_with_arguments_parsed(each) if "tool_calls" in each else each for each in messages]
     return with_numbered_ids(messages) if dialect is NUMBERED else messages
 
 
-def _with_arguments_parsed(message: Message, dialect: Dialect, text: Text) -> Message:
+def _with_arguments_parsed(message: Message) -> Message:
     calls = []
     for call in message["tool_calls"]:
         arguments = call["function"]["arguments"]
-        arguments = arguments.parsed() if isinstance(arguments, Arguments) else arguments
-        if isinstance(arguments, str):
-            return _with_calls_as_content(message, dialect, text)
+        arguments = members_of(str(arguments)) if isinstance(arguments, Arguments) else arguments
         calls.append(call | {"function": call["function"] | {"arguments": arguments}})
     return message | {"tool_calls": calls}
 

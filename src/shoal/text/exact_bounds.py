@@ -3,7 +3,7 @@
 import contextlib
 import json
 import re
-from decimal import Decimal
+from decimal import Decimal, InvalidOperation
 from typing import Any, Self
 
 import msgspec
@@ -20,6 +20,7 @@ _CONSTANTS = re.compile(rf'"(enum|const)"\s*+:\s*+({_DECIMAL}|{_FLAT_LIST})'.enc
 _NESTED = re.compile(rf'"const"\s*+:\s*+[\[{{]|"enum"\s*+:\s*+(?!{_FLAT_LIST})\['.encode())
 _BY_NAME = "properties", "patternProperties", "$defs", "definitions"  # Their keys are no keywords.
 _LONG_DECIMAL = re.compile(rf'(?<![-.0-9"])(?=[-.0-9]{{19}}){_DECIMAL}'.encode())
+_MAY_ROUND = re.compile(rb"[:,\[]\s*+-?(?:[.0-9]{16}|[.0-9]++[eE]-[0-9]{3})")
 _to_json = json.JSONEncoder(ensure_ascii=False).encode
 
 
@@ -74,6 +75,25 @@ def with_exact_nested(body: bytes) -> Json | None:
             elif _PREFIX + name not in schema and (text := exact_json(value)) != _to_json(value):
                 schema[_PREFIX + name], is_noted = text, True
     return json.loads(_to_json(given)) if is_noted else None  # With plain floats again.
+
+
+def exact_float(written: str) -> float:
+    """It keeps its digits, if a float would round them."""
+    try:
+        is_kept = Decimal(repr(plain := float(written))) == Decimal(written)
+    except InvalidOperation:
+        is_kept = False
+    return plain if is_kept else Exact(written)
+
+
+def has_exact(value: object) -> bool:
+    members = value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
+    return isinstance(value, Exact) or any(map(has_exact, members))
+
+
+def has_long_decimal(body: bytes) -> bool:
+    """Whether it may have a number that a float would round."""
+    return bool(_MAY_ROUND.search(body))
 
 
 def exact_json(value: object) -> str:

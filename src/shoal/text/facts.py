@@ -5,19 +5,21 @@ Each token is the model's own draw or its likeliest, or the reply ends with `Val
 """
 
 import codecs
+import json
 import re
 from collections.abc import Collection
 
 from msgspec.structs import replace
 
 from shoal.text.constraints import Constraint
+from shoal.text.dialect import LISTED
 from shoal.text.doubt import doubt_about
 from shoal.text.grammar import Allowed, Vocabulary
 from shoal.text.limits import Fields, ValueRefused
 from shoal.text.markup import END_THINK, Splitter
 from shoal.text.options import Options
 from shoal.text.reading import Reading
-from shoal.text.stray_calls import REACH, ends_in_call
+from shoal.text.stray_calls import REACH, ends_in_call, ends_with_list, has_head, has_rest_of_json
 from shoal.text.validity import Validity, has_long_steps
 
 __all__ = ["Facts", "ValueRefused"]
@@ -29,6 +31,7 @@ _NO_ANSWER = "the model ended its reply in a thought, with no valid answer"
 _NO_REQUIRED_CALL = "the model made no call, though 'tool_choice' requires one"
 _ONLY_WORDS = "the model ended its reply with neither a call nor an answer in the response format"
 _CALL_ACROSS_THOUGHT = f"the model wrote {END_THINK} within a call that it began in its thought"
+_UNCLOSED = "what the model wrote for '{}' is not a call: it left a value unclosed, or opened one twice"
 _NO_TEXT = "the model wrote a special token, or bytes that are no text"
 _GAP_TOKENS = 16  # Enough for a closing fence and the white space around it.
 _CALL_TOKENS = 256  # Enough for the marks between two calls and their white space, byte by byte.
@@ -112,7 +115,9 @@ class Facts:
             if not (shape := self._shapes.get(tool)):
                 raise ValueRefused(_NO_CALL)
             if (tool, text) not in self._valid:
-                Validity(shape, tool, self._vocabulary.means_values).check(text, self._has_long_steps)
+                validity = Validity(shape, tool, self._vocabulary.means_values)
+                validity.check(text, self._has_long_steps, tool in self._constraint.markup.choices)
+                self._check_strings(tool, text)
                 self._valid.add((tool, text))
             reading.valid_values += 1
         for envelope in reading.splitter.envelopes[reading.valid_envelopes :]:
@@ -159,15 +164,27 @@ class Facts:
 
     def _check_words(self, reading: Reading, is_end: bool) -> None:
         """No call, and no rest of one, may pass for content."""
-        if ends_in_call(reading.content + "\n" * is_end, self._known_tools):
-            raise ValueRefused(_NO_CALL if self._constraint.tools else _UNWANTED_CALL)
+        content, tools, dialect = reading.content, self._constraint.tools, self._constraint.dialect
+        is_stray = ends_in_call(content + "\n" * is_end, self._known_tools)
+        if tools:
+            is_stray |= has_head(content, dialect.style, tools, max(len(content) - REACH, 0))
+        if is_stray or (is_end and dialect == LISTED and ends_with_list(content, tools)):
+            raise ValueRefused(_NO_CALL if tools else _UNWANTED_CALL)
         self._check_signs(reading.content[max(reading.content_before_calls, len(reading.content) - REACH) :])
 
     def _check_signs(self, words: str) -> None:
         dialect = self._constraint.dialect
-        signs = {'"arguments"', '{"name"', *dialect.marks}.difference(dialect.openers)
-        if any(sign in words for sign in signs):
+        has_mark = any(mark in words for mark in dialect.marks if mark not in dialect.openers)
+        if has_mark or has_rest_of_json(words, self._known_tools):
             raise ValueRefused(_NO_CALL)
+
+    def _check_strings(self, tool: str, arguments: str) -> None:
+        """No argument or call may pass for a part of the value before it."""
+        tags = self._constraint.dialect.tags
+        if tool and tags and self._vocabulary.means_values:
+            members = json.loads(arguments, object_pairs_hook=list, parse_int=len)
+            if any(isinstance(value, str) and tags.holds_tag(value) for _, value in members):
+                raise ValueRefused(_UNCLOSED.format(tool))
 
     def _check_preface(self, reading: Reading) -> None:
         """No call may pass for words, or begin in them and pass for the answer."""
@@ -183,6 +200,8 @@ class Facts:
         if markup.thinking == "no":
             return
         thought, closing, _ = self._shown(reply).partition(END_THINK)
+        if not closing and self._constraint.tools and self._vocabulary.means_values:
+            self._check_open_thought(thought)
         if not closing or (start := max(map(thought.rfind, markup.openers), default=-1)) < 0:
             return
         whole, draft = Splitter(markup), Splitter(replace(markup, thinking="no"))
@@ -193,6 +212,15 @@ class Facts:
             draft.feed(closing + reading.content[: reading.content_before_calls])
             if not draft.is_in_arguments:
                 raise ValueRefused(_CALL_ACROSS_THOUGHT)
+
+    def _check_open_thought(self, reply: str) -> None:
+        """A call in a thought that was never closed is meant, so none may pass for thinking."""
+        splitter = Splitter(self._constraint.markup)
+        parts = splitter.feed(reply) + splitter.finish()
+        thought = "".join(text for kind, text in parts if kind == "reasoning")
+        dialect, tools = self._constraint.dialect, self._known_tools
+        if has_head(thought, dialect.style, tools) or (dialect == LISTED and ends_with_list(thought, tools)):
+            raise ValueRefused(_NO_CALL)
 
     def _begins_call(self, allowed: Allowed, reply: list[int], refused: int) -> bool:
         """Whether a further call is what the grammar refuses."""

@@ -127,6 +127,9 @@ def check_nested(name: str, given: object, known: Container[str]) -> None:
 
 def check_fields(given: Json, types: Mapping[str, Any]) -> Json:
     """The parameters that ask for something, each as its type. A null counts as absent."""
+    caching = given.get("prompt_cache_options")
+    if isinstance(caching, dict) and caching.get("prewarm"):
+        raise RequestError("'prewarm' is not supported: ask for one token instead", "prompt_cache_options")
     fields = {}
     for name, value in given.items():
         if value is None or name in _IGNORED or (name == "logprobs" and value is False):

@@ -53,7 +53,7 @@ class Vocabulary:
         self.marks = (THINK, END_THINK, *dialect_of(self.text.chat_template).marks)
         self.spell = self.text.speller(self.marks)
         # A toy never stops by itself, so any special token stands in.
-        self._grammar_ends = model.manifest.stop_tokens or sorted(self.text.special.values())[:1]
+        self._grammar_ends = self.text.stop_tokens or sorted(self.text.special.values())[:1]
         size = model.manifest.architecture.vocab
         self.parsers = Parsers(partial(_tokens, self.text, self.marks, size, self._grammar_ends))
 
@@ -65,11 +65,7 @@ class Vocabulary:
     def end_tokens(self, options: Options) -> list[int]:
         if options.ignore_eos:
             return []
-        return (
-            [*self._grammar_ends, *options.stop_tokens]
-            if options.grammar
-            else self.model.manifest.stop_tokens
-        )
+        return [*self._grammar_ends, *options.stop_tokens] if options.grammar else self.text.stop_tokens
 
     def check(self, grammar: str) -> None:
         """May take seconds."""

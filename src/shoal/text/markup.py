@@ -8,6 +8,7 @@ import msgspec
 
 from shoal.text.envelope import ARGUMENTS, CLOSING, PLAIN_MEMBER, Envelope
 from shoal.text.parameters import DSML, FUNCTION, OTHER_KEYS, TAGS, Kinds, ParameterReader
+from shoal.text.unions import Choice, settled
 
 THINK, END_THINK = "<think>", "</think>"
 CALL_BEGIN, SEPARATOR = "<｜tool▁call▁begin｜>", "<｜tool▁sep｜>"
@@ -58,6 +59,8 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_mid_thought: bool = False  # The thinking that has begun has words already.
     may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
     parameters: dict[str, Kinds] = {}  # By tool, in a style with tags.
+    choices: dict[str, list[Choice]] = {}  # Of the tools in which a key's type depends on the other keys.
+    keeps_edges: bool = False  # The content's first indentation, and its last "<". Since revision 10.
     drops_cut_mark: bool = False  # The part of `END_THINK` that ends a cut reply. Since revision 5.
     has_preface: bool = False  # Words before a required call or the JSON answer. They count as thinking.
     brackets: str = ""  # Any of these ends the preface, and begins the answer.
@@ -95,6 +98,9 @@ class Splitter:
         self._is_over = self._is_cut = False
         # White space after a mark is dropped.
         self._trims = markup.thinking == "begun" and not markup.is_mid_thought
+        self._trims_lines = False  # Only whole lines of it.
+        self._choices: list[Choice] = []  # Of the call that is under way.
+        self._unsettled = ""  # Its arguments so far, if it has some.
         self._depth, self._in_string, self._escaped = 0, False, False
         first = {
             "no": Splitter._before_content,
@@ -116,6 +122,11 @@ class Splitter:
         return (
             envelope.arguments[-1] if envelope and envelope.arguments and not envelope.is_streamed else None
         )
+
+    @property
+    def held_arguments(self) -> str | None:
+        """So far, if they can't be streamed yet."""
+        return self._unsettled or self.unnamed_arguments
 
     @property
     def is_thinking(self) -> bool:
@@ -152,6 +163,12 @@ class Splitter:
             if self._trims:
                 self._held = self._held.lstrip()
                 self._trims = not self._held
+            if self._trims_lines:
+                blank = self._held.removesuffix(self._held.lstrip())
+                self._held = self._held[blank.rfind("\n") + 1 :]
+                self._trims_lines = not self._held.strip()
+                if self._trims_lines:
+                    break
             parts += (part for part in state(self) if part.text)
             self._has_thought |= bool(parts) and parts[-1].kind == "reasoning"
         return parts
@@ -240,6 +257,7 @@ class Splitter:
         if tags := TAGS.get(self._markup.style):
             kinds = self._markup.parameters.get(name, {OTHER_KEYS: ("string",)})
             self._state, self.parameters = Splitter._parameters, ParameterReader(tags, kinds)
+            self._choices = self._markup.choices.get(name, [])
         self.calls += 1
         return TextPart("call", name)
 
@@ -249,6 +267,13 @@ class Splitter:
     def _parameters(self) -> Iterator[TextPart]:
         assert self.parameters
         arguments, self._held = self.parameters.read(self._held)
+        if self._choices:
+            arguments, self._unsettled = "", self._unsettled + arguments
+            if self.parameters.state == "over":
+                arguments = settled(self._unsettled, self._choices, TAGS[self._markup.style])
+            elif self._is_over:
+                arguments = self._unsettled
+            self._unsettled *= not arguments
         if self.parameters.state == "over":
             self._state = Splitter._before_call
             if self._markup.style == "keyed":  # Each call stands alone.
@@ -318,6 +343,9 @@ class Splitter:
         # After a call, white space and the part of a mark that a cut leaves are no content.
         if (self._is_over and not self.calls) or not exits:
             return self._take(len(held))
+        is_whole = self._is_over and not self._is_cut and self._markup.keeps_edges
+        if is_whole and not (held + ">").endswith(tuple(exits)):  # Else it ended as a second call began.
+            return self._take(len(held.rstrip()))
         tails = range(max(len(held) - max(map(len, exits)), 0), len(held) + 1)
         end = next(at for at in tails if any(mark.startswith(held[at:]) for mark in exits))
         return self._take(len(_before_fence(held[:end]) if self.is_in_preface else held[:end].rstrip()))
@@ -327,7 +355,8 @@ class Splitter:
         held, end, may_be_none = self._held, at + len(mark), self._markup.as_of != 5
         is_keyed = self._markup.style == "keyed"
         if mark == END_THINK:
-            self._state, self._trims = Splitter._before_content, True
+            self._state = Splitter._before_content
+            self._trims, self._trims_lines = not self._markup.keeps_edges, self._markup.keeps_edges
         elif mark in self._markup.brackets:
             self._state = Splitter._content
             return _before_fence(self._take(at))

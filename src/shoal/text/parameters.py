@@ -15,13 +15,14 @@ from typing import Literal, NamedTuple
 
 import regex
 
-from shoal.text.chat_types import Arguments
 from shoal.text.cursor import Cursor
+from shoal.text.earlier_calls import members_of
 
 FUNCTION, END_FUNCTION = "<function=", "</function>"
 DSML = "｜DSML｜"  # One token of DeepSeek's.
 OTHER_KEYS = ">"  # No key can hold this.
 PADDED = "padded"  # Among a key's types: neither white space nor Python's spelling makes a value a string.
+UNSETTLED = "unsettled"  # Likewise: it is read as a string, and gets its type once its call is whole.
 PYTHONS_WORDS = {"True": "true", "False": "false", "None": "null"}
 
 Kinds = dict[str, tuple[str, ...]]  # The JSON types that each key of one tool may have, and `OTHER_KEYS`.
@@ -66,11 +67,15 @@ class Tags(NamedTuple):
             before + each for each in words + [_BRACKETS[kind] for kind in kinds if kind in _BRACKETS]
         )
 
+    def holds_tag(self, value: str) -> bool:
+        """Whether an argument opens in this string. Then a closing tag is missing, or another doubled."""
+        opening = rf"{self.before_key}[^<{self.not_in_keys}\n]*+" + r"\s*+".join(self.after_key)
+        is_doubled = len(self.after_key) > 1 and value.lstrip().startswith(self.after_key[-1])
+        return is_doubled or bool(re.search(opening, value))
+
     def write(self, arguments: str) -> str:
-        """From JSON. The arguments of a call that was cut short stay as they are."""
-        if isinstance(members := Arguments(arguments).parsed(), str):
-            return f"{members}\n"
-        return "".join(self._member(key, value) for key, value in members.items())
+        """From JSON."""
+        return "".join(self._member(key, value) for key, value in members_of(arguments).items())
 
     def _member(self, key: str, value: object) -> str:
         is_raw = isinstance(value, str) or (self.is_pythons and not isinstance(value, dict | list))

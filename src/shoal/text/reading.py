@@ -28,7 +28,7 @@ class Reading:
 
     @property
     def cursor(self) -> Cursor:
-        if (text := self.splitter.unnamed_arguments) is None:
+        if (text := self.splitter.held_arguments) is None:
             return self._cursor
         fed, cursor = self._unnamed if text.startswith(self._unnamed[0]) else ("", Cursor())
         cursor.feed(text[len(fed) :])

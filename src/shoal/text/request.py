@@ -11,19 +11,22 @@ from shoal.text.constraints import Constraint, Shape, key_order
 from shoal.text.continuing import thought_of
 from shoal.text.conversation import encode_conversation, last_formless_reply
 from shoal.text.dialect import NUMBERED, dialect_of
+from shoal.text.earlier_calls import has_odd_arguments
 from shoal.text.fields import MAX_BODY_BYTES, RequestError, TooLong
 from shoal.text.grammar import Vocabulary
 from shoal.text.limits import Fields
 from shoal.text.markup import END_THINK, NO_MARKUP, THINK, Markup
 from shoal.text.options import PLAIN, Options
-from shoal.text.parsing.parameters import parameter_kinds
-from shoal.text.parsing.rules import Rules
+from shoal.text.parameters import OTHER_KEYS, Tags
+from shoal.text.parsing.kinds import ANY, Types, parameter_types
+from shoal.text.parsing.rules import Rules, TooIntricate
 from shoal.text.probes import refusal_by_template
 from shoal.text.stops import check_stops, is_plain_text, stop_tokens
-from shoal.text.switches import is_passed_as_sent, template_variables
+from shoal.text.switches import is_passed_as_sent, knows_effort, must_not_think, template_variables
 from shoal.text.template import variables_taken
 from shoal.text.thinking import EFFORT_BUDGETS, ThinkingBudget
 from shoal.text.tokenizer import Text
+from shoal.text.turns import has_plain_order, messages_to_show, refusal_of_ending
 
 __all__ = ["MAX_BODY_BYTES", "Request", "RequestError", "Resolved", "resolve"]
 
@@ -61,9 +64,10 @@ def resolve(
 
     The prompts of a batch are plain, so the later ones share the first one's `grammar`.
     """
-    if refusal := refusal_by_template(request, text):
+    request = replace(request, messages=messages_to_show(request, text))
+    if refusal := refusal_by_template(request, text) or refusal_of_ending(request, text):
         raise refusal
-    variables = template_variables(request, text)
+    variables, budget = template_variables(request, text), _thinking_tokens(request, text)
     request = request.with_defaults(Defaults.of(model.manifest, max_tokens=request.default_max_tokens))
     request = replace(request, extras=replace(request.extras, variables=variables))
     shape, extras, given = model.manifest.architecture, request.extras, request.prompts[index]
@@ -78,12 +82,12 @@ def resolve(
     markup, max_tokens = _markup(request, prompt, text), request.max_tokens
     if tools and not markup.calls_anywhere and model.manifest.stop_tokens:
         markup = with_preface(markup, content)
-    check_stops(request.stop, text, markup, [] if extras.options.ignore_eos else model.manifest.stop_tokens)
+    check_stops(request.stop, text, markup, [] if extras.options.ignore_eos else text.stop_tokens)
     if max_tokens is None:
         default = max(model.manifest.default_max_tokens, 0 if markup.thinking == "no" else THINKING_TOKENS)
         max_tokens = min(request.default_max_tokens or default, shape.context - len(prompt))
     options, echo = extras.options, None
-    if markup.thinking != "no" and (budget := _thinking_tokens(request, text)) is not None:
+    if markup.thinking != "no" and budget is not None:
         closing = tuple(
             token for token in text.encode_rendered(f"\n{END_THINK}") if text.spell(token) != b" "
         )
@@ -156,6 +160,8 @@ def lowest_revision(request: Request, text: Text) -> int:
     `front.jobs.unfinishable` must foresee every rule of a later revision than 5, without the model.
     """
     extras = request.extras
+    if _is_changed_by_10(request, text):
+        return 10
     if extras.prefers_thinking is not None:
         return 9
     if revision := revision_of_tools(request):
@@ -182,11 +188,38 @@ def is_as_before(request: Request, text: Text, revision: int) -> bool:
     return lowest_revision(request, text) <= revision <= REPLY_REVISION
 
 
+def may_be_changed_by_10(request: Request) -> bool:
+    """With any model whose stop tokens were imported rightly."""
+    has_calls = request.extras.may_call or has_odd_arguments(request.messages)
+    return has_calls or request.effort in ("none", *EFFORT_BUDGETS) or not has_plain_order(request)
+
+
+def _is_changed_by_10(request: Request, text: Text) -> bool:
+    """An earlier id keeps the edges that its reply's text had, so those change nothing."""
+    if request.extras.may_call and text.stop_tokens:  # A toy's calls are not judged.
+        return True
+    if text.has_leftover_stops and not request.extras.options.ignore_eos:
+        return True
+    if dialect_of(text.chat_template).tags and (
+        request.extras.may_call or has_odd_arguments(request.messages)
+    ):
+        return True
+    if messages_to_show(request, text) != request.messages or refusal_of_ending(request, text):
+        return True
+    is_budgeted = request.extras.thinking_tokens is None and _thinking_tokens(request, text) is not None
+    return must_not_think(request, text) or (
+        is_budgeted and "reasoning_effort" in variables_taken(text.chat_template)
+    )
+
+
 def _thinking_tokens(request: Request, text: Text) -> int | None:
+    """Of a request as it was sent."""
+    if must_not_think(request, text):
+        return 0
     if request.extras.thinking_tokens is not None:
         return request.extras.thinking_tokens
-    if text.can_think and "reasoning_effort" not in variables_taken(text.chat_template):
-        return EFFORT_BUDGETS.get(request.effort or "")
+    if text.can_think and request.effort in EFFORT_BUDGETS and not knows_effort(request.effort, text):
+        return EFFORT_BUDGETS[request.effort]
     return None
 
 
@@ -246,20 +279,37 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
         return NO_MARKUP
     tools, dialect = request.extras.tools if request.extras.may_call else None, dialect_of(text.chat_template)
     thought = thought_of(request.messages[-1], text) if request.extras.continues else None
-    typed = _shapes(request.extras)[1] if tools and dialect.tags else {}
-    budget = Rules()
+    typed = _types(_shapes(request.extras)[1], dialect.tags, text) if tools and dialect.tags else {}
+    thinking = _thinking(request, prompt, text)
+    has_edges = request.extras.schema is None and (tools is not None or thinking != "no")
     return Markup(
-        parameters={
-            name: parameter_kinds(shape.schema, budget, shape.is_strict) for name, shape in typed.items()
-        },
+        parameters={name: each.kinds for name, each in typed.items()},
+        choices={name: each.choices for name, each in typed.items() if each.choices},
+        keeps_edges=has_edges and not request.is_of_earlier_release,
         may_draft_calls=tools is not None and text.can_think,
         drops_cut_mark=text.can_think,
         is_mid_thought=bool(thought and thought.answer is None and thought.text.strip()),
-        thinking=_thinking(request, prompt, text),
+        thinking=thinking,
         openers=dialect.openers if tools else (),
         style=dialect.style if tools else NO_MARKUP.style,
         calls_anywhere=tools is not None and not tools.is_required and request.extras.schema is None,
     )
+
+
+def _types(tools: dict[str, Shape], tags: Tags, text: Text) -> dict[str, Types]:
+    shared, found = Rules(), {}
+    may_wait = bool(text.stop_tokens) and not tags.is_typed  # Only a grammar leads a toy to a valid value.
+    for name, shape in tools.items():
+        try:
+            found[name] = parameter_types(shape.schema, shared, shape.is_strict, may_wait)
+        except TooIntricate:
+            if not tags.is_typed:
+                message = (
+                    f"the parameters of '{name}' are too intricate to give this model's values their types"
+                )
+                raise RequestError(message, "tools") from None
+            found[name] = Types({OTHER_KEYS: ANY}, [])
+    return found
 
 
 def with_preface(markup: Markup, content: Shape | None) -> Markup:

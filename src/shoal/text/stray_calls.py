@@ -3,6 +3,9 @@
 import re
 from collections.abc import Collection
 
+from shoal.text.markup import CALL_BEGIN, KIMI_ARGUMENTS, KIMI_CALL, SEPARATOR, CallStyle
+from shoal.text.parameters import DSML, END_FUNCTION, FUNCTION
+
 REACH = 512  # Characters. A call shows within so many.
 _LONG_JSON = 200  # After a call's tag, so much JSON is a call, wherever its name stands.
 
@@ -22,6 +25,46 @@ _UNTAGGED = re.compile(
     )["]""",
     re.VERBOSE | re.DOTALL,
 )
+_WORD = r"[\w.:/-]{1,140}+"
+_DEEPSEEKS = rf"{CALL_BEGIN}\s*+{_WORD}\s*+[{{<`]|{SEPARATOR}\s*+(?:\{{|{_WORD}\s*+```)"
+# What shows a call though its opening tag is missing. A group is a name, which must be a known tool's.
+_HEADS: dict[CallStyle, str] = {
+    "fenced": _DEEPSEEKS,
+    "bare": _DEEPSEEKS,
+    "numbered": rf"{re.escape(KIMI_CALL)}\s*+{_WORD}\s*+[{{<]|{re.escape(KIMI_ARGUMENTS)}\s*+\{{",
+    "xml": rf"{FUNCTION}(?:{_WORD}>\s*+<parameter=|({_WORD})>\s*+</)|<tool_call>\s*+{END_FUNCTION}",
+    "keyed": rf"<arg_key>[^<]*+</arg_key>\s*+<arg_value>|(?<![\w.:/-])({_WORD})\s*+</tool_call>",
+    "invoked": rf'<invoke\s++name="({_WORD})"\s*+>\s*+<|</invoke>\s*+</minimax:tool_call>',
+    "typed": rf'<{DSML}(?:invoke|parameter)\s++name="',
+}
+_JSON_NAME = re.compile(r'"name"\s*+:\s*+"([^"]++)"')
+_JSON_END = re.compile(r"\}\s*+</tool_call>")
+_JSON_LIST = re.compile(r'\[\s*+\{\s*+"(?:name"\s*+:\s*+"[^"]++"\s*+,\s*+")?arguments"')
+_JSON_REST = re.compile(r'"arguments"\s*+:')
+
+
+def has_head(words: str, style: CallStyle, tools: Collection[str], start: int = 0) -> bool:
+    """Whether, from this place on, they have a call in the model's own format, but for its opening tag."""
+    if style == "json":
+        return bool(_JSON_END.search(words, start)) and _names_tool(words, tools)
+    heads = re.compile(_HEADS[style]).finditer(words, start)
+    return any(not head.lastindex or head[head.lastindex].endswith(tuple(tools)) for head in heads)
+
+
+def ends_with_list(content: str, tools: Collection[str]) -> bool:
+    """Of calls, in a format that closes them with no tag."""
+    found = _JSON_LIST.search(content)
+    is_last = "".join(content[-REACH:].split()).endswith("}]")
+    return bool(found and is_last and _names_tool(content[found.start() :], tools))
+
+
+def has_rest_of_json(words: str, tools: Collection[str]) -> bool:
+    """Of a call, in words that follow one or stand before one."""
+    return bool(_JSON_REST.search(words)) or _names_tool(words, tools)
+
+
+def _names_tool(words: str, tools: Collection[str]) -> bool:
+    return any(name in tools for name in _JSON_NAME.findall(words))
 
 
 def ends_in_call(content: str, tools: Collection[str]) -> bool:

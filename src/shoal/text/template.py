@@ -10,11 +10,12 @@ import jinja2
 from jinja2 import meta, nodes
 from jinja2.ext import Extension
 from jinja2.parser import Parser
-from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from shoal.errors import BadInput
 from shoal.model.format import ChatTemplate
 from shoal.text.chat_types import Arguments
+from shoal.text.exact_bounds import exact_json, has_exact
+from shoal.text.steps import CHARACTERS_A_STEP, CountingEnvironment, spend
 
 # Put inside whatever looks like a special token in a message, until the template's own have been
 # found. It is a lone surrogate, which no valid text holds.
@@ -37,8 +38,8 @@ class _Generation(Extension):
         return nodes.Scope(parser.parse_statements(("name:endgeneration",), drop_needle=True), lineno=line)
 
 
-def _environment() -> jinja2.Environment:
-    environment = ImmutableSandboxedEnvironment(
+def _environment() -> CountingEnvironment:
+    environment = CountingEnvironment(
         trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _Generation]
     )
     environment.filters["tojson"] = _to_json
@@ -55,7 +56,10 @@ def compile_template(chat: ChatTemplate) -> jinja2.Template:
     try:
         today = datetime.date.fromisoformat(chat.date)
         helpers = {"raise_exception": _raise_exception, "strftime_now": today.strftime}
-        return _environment().from_string(chat.template, globals={**chat.variables, **helpers})
+        environment = _environment()
+        return environment.from_string(
+            environment.counting(chat.template), globals={**chat.variables, **helpers}
+        )
     except (jinja2.TemplateError, ValueError) as error:
         raise BadInput(f"the model's chat template is unusable: {error}") from None
 
@@ -74,5 +78,8 @@ def _to_json(
     """Jinja's own filter escapes HTML and sorts keys. A call's arguments are JSON already."""
     if isinstance(value, Arguments):
         return str(value)
+    if has_exact(value):
+        return exact_json(value)
     text = json.dumps(value, ensure_ascii=ensure_ascii, indent=indent, separators=separators, **options)
+    spend(len(text) // CHARACTERS_A_STEP)
     return with_shields_unescaped(text) if ensure_ascii else text

@@ -10,12 +10,15 @@ from tokenizers import AddedToken, Tokenizer
 from shoal.errors import BadInput
 from shoal.model.alphabet import byte_alphabet
 from shoal.model.format import Model
+from shoal.text import steps
 from shoal.text.chat_types import Arguments, Message
 from shoal.text.fields import Json, RequestError, TooLong
 from shoal.text.markup import END_THINK, THINK
 from shoal.text.template import SHIELD, compile_template, with_shields_unescaped
 
 _END = "\ud801"  # Of an unfinished message.
+_TOO_SLOW = "the model's chat template takes too long over these messages: send fewer messages or calls"
+_DEFAULT_IDS = 3
 _LOOKS_LIKE_A_MARK = re.compile(r"<.+>|\[.+\]|｜DSML｜")
 
 
@@ -51,6 +54,8 @@ class Text:
         self._special_start = re.compile(f"(?={any_special}).", re.DOTALL)
         self._byte_of = {character: bytes([byte]) for byte, character in enumerate(byte_alphabet())}
         self._spellings = {i: b"" if token.special else token.content.encode() for i, token in added.items()}
+        self.stop_tokens = self._without_leftovers(model.manifest.stop_tokens)
+        self.has_leftover_stops = set(self.stop_tokens) != set(model.manifest.stop_tokens)
         longest_token = max(map(len, self._tokenizer.get_vocab()))
         self._max_characters = longest_token * model.manifest.architecture.context
 
@@ -85,8 +90,11 @@ class Text:
 
     def render(self, messages: Sequence[Message], variables: Json) -> str:
         values = self._shield_all(variables | {"messages": list(messages), "add_generation_prompt": True})
+        steps.begin()
         try:
             return self._template.render(values)
+        except steps.TooManySteps:
+            raise RequestError(_TOO_SLOW) from None
         except Exception as error:  # A template is a program, and fails in any way on odd values.
             cause = str(error).replace(SHIELD, "").replace(_END, "")[:300]
             raise RequestError(f"the model's chat template refuses these messages: {cause}") from None
@@ -123,6 +131,15 @@ class Text:
     def show(self, tokens: Sequence[int]) -> str:
         return b"".join(map(self.name, tokens)).decode(errors="replace")
 
+    def _without_leftovers(self, listed: list[int]) -> list[int]:
+        """Imports of before 0.4.1 also took a default from config.json, which is some character's token.
+
+        Later ones list such a token twice, if it is meant.
+        """
+        doubted = {each for each in listed if may_be_leftover(each, self._tokenizer)}
+        meant = [each for each in listed if each not in doubted or listed.count(each) > 1]
+        return list(dict.fromkeys(meant or listed))
+
     def _shield_all(self, value: Any) -> Any:
         if isinstance(value, dict):
             return {self._shield_all(key): self._shield_all(each) for key, each in value.items()}
@@ -144,6 +161,11 @@ def _is_unflagged(token: AddedToken) -> bool:
     """The marks of thinking are left, since templates look for them in earlier replies."""
     is_mark = bool(_LOOKS_LIKE_A_MARK.fullmatch(token.content))
     return is_mark and not token.special and token.content not in (THINK, END_THINK)
+
+
+def may_be_leftover(token: int, tokenizer: Tokenizer) -> bool:
+    """Whether it is one of the ids that `transformers` gives a config by default, and here a character."""
+    return token < _DEFAULT_IDS and len(tokenizer.id_to_token(token) or "") == 1
 
 
 def load_tokenizer(path: Path) -> Tokenizer:

@@ -52,9 +52,10 @@ class Validity(Fields):
         self._has_repeat = False
         self._matchers: dict[str, LLMatcher | None] = {}
 
-    def check(self, text: str, has_long_steps: bool) -> None:
+    def check(self, text: str, has_long_steps: bool, is_unsettled: bool = False) -> None:
+        """If it `is_unsettled`, the grammar has taken some of its values for any string."""
         self._rules = Rules(min(MOST_STEPS + _STEPS_A_CHARACTER * len(text), MAX_STEPS))
-        self._is_needed = has_long_steps
+        self._is_needed = has_long_steps or is_unsettled
         reader = json.JSONDecoder(
             parse_int=self._number, parse_float=self._number, object_pairs_hook=self._members
         )

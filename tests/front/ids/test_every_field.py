@@ -52,6 +52,7 @@ MESSAGE = {
     "tool_calls": (3, [CALL]),
     "tool_call_id": (2, "2"),
     "prefix": (3, True),
+    "status": (2, "error"),
 }
 
 

@@ -38,7 +38,9 @@ async def named_ids(rig):
         (8, SCHEMA, False),
         (8, TOOLS | SCHEMA, True),
         (8, TOOLS | {"tool_choice": "required"}, True),
-        (9, TOOLS | SCHEMA, False),
+        (10, TOOLS | SCHEMA, False),
+        (9, SCHEMA, False),
+        (9, TOOLS | {"tool_choice": "none"}, False),
         (8, FOLLOW_UP, False),
         (8, FOLLOW_UP | SCHEMA, True),
     ],
@@ -74,6 +76,19 @@ async def test_jobs_that_no_engine_has_taken_just_run(rig, here, monkeypatch, re
     assert (await once(here.batches.retrieve, batch.id, "completed")).request_counts.completed == 1
 
 
+@pytest.mark.parametrize(
+    "fields", [TOOLS, {"reasoning": {"effort": "none"}}, {"input": FOLLOW_UP["input"][:2]}]
+)
+async def test_a_job_of_revision_9_is_named_if_some_model_would_answer_otherwise(
+    rig, here, monkeypatch, fields
+):
+    rig.script(automatic=False)
+    bind_under(monkeypatch, 9)
+    id = (await here.responses.create(**job() | fields)).id
+    await once(here.responses.retrieve, id, "in_progress")
+    assert await named_ids(rig) == [id]
+
+
 @pytest.mark.parametrize(("revision", "is_named"), [(5, True), (8, False)])
 async def test_text_that_may_be_a_special_token_counts_before_revision_6(
     rig, here, monkeypatch, revision, is_named
@@ -92,6 +107,7 @@ async def test_text_that_may_be_a_special_token_counts_before_revision_6(
         (True, {"temperature": "no release took this"}, False),
         (True, {}, False),
         (False, {"max_completion_tokens": 9}, False),
+        (False, {"prompt_cache_options": {"prewarm": True}}, True),
     ],
 )
 async def test_a_batch_is_named_if_only_its_own_release_takes_one_of_its_lines(

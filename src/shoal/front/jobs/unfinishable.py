@@ -10,7 +10,7 @@ import itertools
 import re
 from typing import NamedTuple
 
-from shoal.api.legacy import parse_as_before
+from shoal.api.legacy import LAST_REVISION, parse_as_before
 from shoal.api.request import parse_request
 from shoal.config.secrets import Secrets
 from shoal.front.errors import ApiError, IdLost, Unreadable
@@ -23,7 +23,7 @@ from shoal.front.jobs.storage import Storage
 from shoal.store.base import Store
 from shoal.text.body import Kind, Request
 from shoal.text.fields import RequestError
-from shoal.text.request import REVISION_OF_SHIELD, revision_of_tools
+from shoal.text.request import REVISION_OF_SHIELD, may_be_changed_by_10, revision_of_tools
 
 _LIKE_A_SPECIAL_TOKEN = re.compile(r"<[^\s<>]+>|\[/?\w+\]")  # Only its model knows the real ones.
 
@@ -45,14 +45,15 @@ async def find(store: Store, secrets: Secrets) -> list[Unfinishable]:
             if job.is_open and (cause := await _obstacle(store, job)):
                 found.append(Unfinishable(job.id, job.account, cause))
     async for batch in storage.each_head(BatchJob, "batch/"):
-        # Only those of 0.3.0 have no `due`, and only that release took lines which this one refuses.
-        if batch.status == "in_progress" and not batch.due and (cause := await _refused_line(storage, batch)):
+        if batch.status == "in_progress" and (cause := await _refused_line(storage, batch)):
             found.append(Unfinishable(batch.id, batch.account, cause))
     return found
 
 
 async def _refused_line(storage: Storage, batch: BatchJob) -> str | None:
     splitter, entries, indexes = Splitter(), Entries(batch.endpoint), itertools.count()
+    kind = KINDS[batch.endpoint]
+    revision = LAST_REVISION if batch.due else JOBS_REVISION  # Only those of 0.3.0 have no `due`.
     for part in (*batch.input.content.parts, None):
         try:
             data = await storage.part(batch.input.name, part) if part else b""
@@ -61,17 +62,17 @@ async def _refused_line(storage: Storage, batch: BatchJob) -> str | None:
                 return None
             raise
         for entry in map(entries.read, splitter.feed(data)):
-            if not batch.is_done(next(indexes)) and (why := _new_refusal(entry.body, KINDS[batch.endpoint])):
+            if not batch.is_done(next(indexes)) and (why := _new_refusal(entry.body, kind, revision)):
                 return f"this release refuses its line {entry.number}: {why}"
     return None
 
 
-def _new_refusal(body: bytes, kind: Kind) -> RequestError | None:
+def _new_refusal(body: bytes, kind: Kind, revision: int) -> RequestError | None:
     try:
         parse_request(body, kind)
     except RequestError as error:
         with contextlib.suppress(RequestError):
-            parse_as_before(body, kind, JOBS_REVISION)
+            parse_as_before(body, kind, revision)
             return error
     return None
 
@@ -98,4 +99,5 @@ def _may_differ(request: Request, bound_under: int, read_as: int) -> bool:
     """With any model. A front that knew of a revision has bound the id under that, if it had to."""
     texts = repr([request.messages, request.extras.variables])
     may_escape = read_as < REVISION_OF_SHIELD and bool(_LIKE_A_SPECIAL_TOKEN.search(texts))
-    return may_escape or bound_under < revision_of_tools(request)
+    is_changed = read_as < 10 and may_be_changed_by_10(request)
+    return may_escape or is_changed or bound_under < revision_of_tools(request)

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import threading
 import weakref
 from collections import Counter
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from shoal.front.engines.links import Engines
 from shoal.front.engines.prefix_search import PromptHashes, hashes_of
 from shoal.front.requests.grammars import Grammars
 from shoal.runtime.threads import WatchedThreads
+from shoal.text import steps
 from shoal.text.body import Request
 from shoal.text.fields import TooLong
 from shoal.text.grammar import Vocabulary
@@ -25,7 +27,7 @@ from shoal.text.request import Resolved, resolve_batch
 INLINE_BYTES = 2048
 ORDINARY_BYTES = 32 << 10  # Larger bodies have threads of their own, so that these never wait behind them.
 MAX_QUEUED_BYTES = 32 << 20  # For one account, if it is alone. All together have twice that.
-THREADS = 2
+THREADS = 3  # One account may take all but one.
 CACHED_VERSIONS = 4
 PIECE_CHARS = 8192
 HOPELESS_CONTEXTS = 2  # A count by pieces is a little off, so it judges only what is far too long.
@@ -60,8 +62,13 @@ def _refuse_hopeless(request: Request, vocabulary: Vocabulary, context: int) -> 
                 raise TooLong(context, "the prompt has more", request.prompt_param)
 
 
+def _until(ending: threading.Event, work: Callable[[], Prompt]) -> Prompt:
+    steps.has_ended.set(ending)
+    return work()
+
+
 class _SerialQueue:
-    """Accounts take turns: each has only so many prompts in the threads' queue as there are threads."""
+    """Accounts take turns: each has only so many prompts in the threads' queue."""
 
     def __init__(self) -> None:
         self._threads = WatchedThreads(THREADS, "tokenize")
@@ -73,10 +80,12 @@ class _SerialQueue:
         if self._queued_bytes[account] + size_bytes > left_bytes:
             raise errors.overloaded()
         self._queued_bytes[account] += size_bytes
+        ending = threading.Event()
         try:
-            async with self._turns.setdefault(account, asyncio.Semaphore(THREADS)):
-                return await asyncio.wrap_future(self._threads.submit(work))
+            async with self._turns.setdefault(account, asyncio.Semaphore(max(THREADS - 1, 1))):
+                return await asyncio.wrap_future(self._threads.submit(_until, ending, work))
         finally:
+            ending.set()
             self._queued_bytes -= Counter({account: size_bytes})
 
 

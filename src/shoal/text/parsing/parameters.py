@@ -4,54 +4,12 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from shoal.text.fields import Json
-from shoal.text.parameters import OTHER_KEYS, PADDED, Kinds, Tags
+from shoal.text.parameters import OTHER_KEYS, PADDED, UNSETTLED, Kinds, Tags
 from shoal.text.parsing.objects import Punctuation
-from shoal.text.parsing.rules import Rules, TooIntricate, Unsupported, exactly
+from shoal.text.parsing.rules import Rules, Unsupported, exactly
 from shoal.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
 from shoal.text.parsing.strings import Strings
-from shoal.text.parsing.values import MAX_KEYS, Values, counts
-
-_ANY = tuple(kinds([]))
-
-
-def parameter_kinds(schema: Json, budget: Rules, is_strict: bool = True) -> Kinds:
-    """Both the grammar and the reader go by these, so they agree even on a schema that is passed over.
-
-    If the tool is not strict, a key that takes no string takes any type, so that any text is a value.
-    """
-    document = Document(schema, False, budget)
-
-    def of_key(case: Case, key: str) -> Iterator[str]:
-        schemas = [
-            each.properties.get(key, (each.additionalProperties, *each.patternProperties.values()))
-            for each in case
-        ]
-        return (kind for inner in document.cases(schemas) for kind in _kinds_met(inner))
-
-    try:
-        cases = document.cases([schema])
-        keys = dict.fromkeys(
-            [OTHER_KEYS, *(key for case in cases for each in case for key in each.properties)]
-        )
-        if len(keys) > MAX_KEYS:
-            raise TooIntricate
-        found: Kinds = {}
-        for key in keys:
-            listing = [case for case in cases if any(key in each.properties for each in case)]
-            met = {kind for case in listing or cases for kind in of_key(case, key)}
-            if met and not is_strict and "string" not in met:
-                found[key] = *_ANY, PADDED
-            else:
-                found[key] = tuple(kind for kind in _ANY if kind in met) or _ANY
-        return found
-    except TooIntricate:
-        return {OTHER_KEYS: _ANY}
-
-
-def _kinds_met(case: Case) -> Sequence[str]:
-    listed = constants(case)
-    return kinds(case) if listed is None else list(map(kind_of, listed.values()))
+from shoal.text.parsing.values import Values, counts
 
 
 class Parameters(Values):
@@ -91,6 +49,8 @@ class Parameters(Values):
         if held := [each for each in self._tags.not_in_keys if each in (name or "")]:
             raise Unsupported(f"this model can't write a parameter with '{held[0]}' in its name")
         read_as, cases = self._kinds_of(name), self._document.cases(schemas)
+        if UNSETTLED in read_as and cases:  # Only the call's last check knows its type.
+            cases = [[Keywords(type="string")]]
         ways = [way for case in cases for way in self._ways(case, read_as)]
         return self._rules.rule(" | ".join(dict.fromkeys(ways))) if ways else None
 

@@ -176,11 +176,13 @@ class _ReplyGrammar:
         """Where only one is wanted, the reply may end as the second begins."""
         constraint, dialect, call = self._constraint, self._constraint.dialect, self._call
         first, between, last = map(self._spaced, (dialect.first, dialect.between, dialect.last))
-        more = f"({between} {call})*" if constraint.is_parallel else ""
+        # The lexer never goes back. So if each call closes itself, a "<" after it is left to the words.
+        stands_alone = bool(then) and constraint.may_add_words and dialect.between.startswith(dialect.last)
+        more = f"({between} {call})*" if constraint.is_parallel and not stands_alone else ""
         if not constraint.is_loose:
             return f"{first} {call} {more} {last}"
         ends = [f"{between}? {last} {then}" if dialect.between.strip() == "," else f"{last} {then}"]
-        if not constraint.is_parallel:
+        if not (constraint.is_parallel or stands_alone):
             mark, closed, _ = dialect.before_name.partition(">")
             ends.append(self._spaced(dialect.between + (mark + closed if closed else "")))
         if dialect.tags and not dialect.after_arguments:  # Its closing tag begins whatever comes next.

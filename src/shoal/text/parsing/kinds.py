@@ -1,0 +1,108 @@
+"""The types of a tool's keys, for arguments between tags. Both the grammar and the reader go by these."""
+
+import contextlib
+import json
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from shoal.text.fields import Json
+from shoal.text.parameters import OTHER_KEYS, PADDED, UNSETTLED, Kinds
+from shoal.text.parsing.rules import Rules, TooIntricate
+from shoal.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
+from shoal.text.parsing.values import MAX_KEYS
+from shoal.text.unions import Choice
+
+OWN_STEPS = 20_000  # For each tool. Those that need more share one budget.
+ANY = tuple(kinds([]))
+
+_CHOICES = "anyOf", "oneOf"
+_OTHER_NAMES = {"str": "string", "int": "integer", "float": "number", "bool": "boolean"}
+_OTHER_NAMES |= {"list": "array", "dict": "object"}
+
+
+class Types(NamedTuple):
+    kinds: Kinds
+    choices: list[Choice]  # Empty unless some key is `UNSETTLED`.
+
+
+def parameter_types(schema: Json, shared: Rules, is_strict: bool = True, may_wait: bool = True) -> Types:
+    """Raises `TooIntricate`. If it `may_wait`, a key whose type depends on a choice is left unsettled.
+
+    If the tool is not strict, a key that takes no string takes any type, so that any text is a value.
+    """
+    with contextlib.suppress(TooIntricate):
+        return _Keys(schema, False, Rules(OWN_STEPS)).types(is_strict, may_wait)
+    return _TypedKeys(schema, False, shared).types(is_strict, may_wait)
+
+
+class _Keys(Document):
+    def types(self, is_strict: bool, may_wait: bool) -> Types:
+        cases = self.cases([self.root])
+        listed = [{key: None for each in case for key in each.properties} for case in cases]
+        keys = dict.fromkeys([OTHER_KEYS, *(key for own in listed for key in own)])
+        if len(keys) > MAX_KEYS:
+            raise TooIntricate
+        found: Kinds = {}
+        open_keys = []
+        for key in keys:
+            listing = [case for case, own in zip(cases, listed, strict=True) if key in own]
+            allowed = [self._kinds(case, key) for case in listing or cases]
+            met = {kind for each in allowed for kind in each}
+            if may_wait and listing and any("string" in each and met != set(each) for each in allowed):
+                found[key] = "string", UNSETTLED
+                open_keys.append(key)
+            elif met and not is_strict and "string" not in met:
+                found[key] = *ANY, PADDED
+            else:
+                found[key] = tuple(kind for kind in ANY if kind in met) or ANY
+        pairs = zip(cases, listed, strict=True) if open_keys else []
+        return Types(found, [self._choice(case, [*own, OTHER_KEYS], open_keys) for case, own in pairs])
+
+    def _choice(self, case: Case, keys: list[str], open_keys: list[str]) -> Choice:
+        named = {key: [constants(inner) for inner in self._values(case, key)] for key in keys}
+        return Choice(
+            open_keys,
+            {key: self._kinds(case, key) for key in keys},
+            [key for each in case for key in each.required],
+            {
+                key: [json.dumps(value) for each in lists for value in (each or {}).values()]
+                for key, lists in named.items()
+                if lists and None not in lists
+            },
+        )
+
+    def _kinds(self, case: Case, key: str) -> tuple[str, ...]:
+        met = {kind for inner in self._values(case, key) for kind in _kinds_met(inner)}
+        return tuple(kind for kind in ANY if kind in met)
+
+    def _values(self, case: Case, key: str) -> list[Case]:
+        others = ((each.additionalProperties, *each.patternProperties.values()) for each in case)
+        return self.cases([each.properties.get(key, rest) for each, rest in zip(case, others, strict=True)])
+
+    def _parse(self, schema: Schema) -> Keywords:
+        """Some clients spell a type as Gemini or Python does."""
+        name = schema.get("type") if isinstance(schema, dict) else None
+        if isinstance(name, str) and (usual := _OTHER_NAMES.get(name.lower(), name.lower())) != name:
+            schema = schema | {"type": usual}
+        return super()._parse(schema)
+
+
+class _TypedKeys(_Keys):
+    """It leaves out choices that only say which keys are required, since their number multiplies."""
+
+    def _parse(self, schema: Schema) -> Keywords:
+        keywords = super()._parse(schema)
+        for name in _CHOICES:
+            choices = getattr(keywords, name) or []
+            if choices and all(self._says_no_type(choice) for choice in choices):
+                setattr(keywords, name, None)
+        return keywords
+
+    def _says_no_type(self, choice: Schema) -> bool:
+        keywords = super()._parse(choice) if isinstance(choice, dict) else None
+        return keywords is not None and keywords == Keywords(required=keywords.required)
+
+
+def _kinds_met(case: Case) -> Sequence[str]:
+    listed = constants(case)
+    return kinds(case) if listed is None else list(map(kind_of, listed.values()))

@@ -1,0 +1,74 @@
+"""Arguments between tags, if their tool has several choices, which give one key different types.
+
+Any later key may show which choice is meant. So such a value is read as a string until its call is whole.
+"""
+
+import json
+import re
+from collections.abc import Collection
+
+import msgspec
+
+from shoal.text.parameters import OTHER_KEYS, PYTHONS_WORDS, Kinds, Tags
+
+_decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+_KINDS = {"{": "object", "[": "array", '"': "string", "t": "boolean", "f": "boolean", "n": "null"}
+
+
+class Choice(msgspec.Struct, frozen=True, omit_defaults=True):
+    open_keys: list[str]  # Those whose types differ between the choices.
+    kinds: Kinds  # A key that it forbids has none.
+    required: list[str] = []
+    constants: dict[str, list[str]] = {}  # As JSON, for the keys that allow only those.
+
+
+def settled(arguments: str, choices: list[Choice], tags: Tags) -> str:
+    """By the choice that they suit best. Of equals, by one that reads more of them as other than strings."""
+    try:
+        members = {key: bytes(value).decode() for key, value in _decode_members(arguments).items()}
+    except (msgspec.DecodeError, RecursionError):
+        return arguments  # Its last check refuses it.
+    readings = [(_read(members, choice, tags), choice) for choice in choices]
+    best, _ = min(
+        readings, key=lambda each: (_misses(*each), [*map(_kind, each[0].values())].count("string"))
+    )
+    if best == members:
+        return arguments
+    return "{" + ", ".join(f"{json.dumps(key, ensure_ascii=False)}: {best[key]}" for key in best) + "}"
+
+
+def _read(members: dict[str, str], choice: Choice, tags: Tags) -> dict[str, str]:
+    return members | {
+        key: _other(json.loads(members[key]), _kinds(choice, key), tags) or members[key]
+        for key in choice.open_keys
+        if key in members
+    }
+
+
+def _other(text: str, kinds: Collection[str], tags: Tags) -> str | None:
+    """Its JSON, unless it is a string."""
+    pattern = tags.no_string(kinds)
+    if not kinds or ("string" in kinds and not (pattern and re.match(pattern, text + tags.end))):
+        return None
+    value = PYTHONS_WORDS.get(text.strip(), text.strip())
+    try:
+        msgspec.json.decode(value, type=msgspec.Raw)
+    except (msgspec.DecodeError, RecursionError):
+        return None
+    return None if value.startswith('"') else value
+
+
+def _misses(members: dict[str, str], choice: Choice) -> tuple[int, int]:
+    """A constant names a choice, so a wrong one counts for most."""
+    values = {key: json.loads(members[key]) for key in choice.constants if key in members}
+    wrong = sum(value not in map(json.loads, choice.constants[key]) for key, value in values.items())
+    mistyped = sum(_kind(value) not in _kinds(choice, key) for key, value in members.items())
+    return wrong, mistyped + sum(key not in members for key in choice.required)
+
+
+def _kinds(choice: Choice, key: str) -> tuple[str, ...]:
+    return choice.kinds.get(key, choice.kinds[OTHER_KEYS])
+
+
+def _kind(value: str) -> str:
+    return _KINDS.get(value[0]) or ("integer" if float(value).is_integer() else "number")
