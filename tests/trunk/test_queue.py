@@ -82,3 +82,14 @@ def test_a_lost_engines_orders_are_dropped():
     queue = queue_of(order(1, 3, arena=5), order(2, 3, arena=6))
     queue.drop(5)
     assert queue.take(False, 0.0).by_arena == {6: order(2, 3, arena=6)} and not queue
+
+
+def test_less_urgent_prompts_get_their_shares_though_more_urgent_ones_always_wait():
+    queue = queue_of(*(order(urgency, urgency, 64, urgency) for urgency in (1, 2, 3)))
+    served = []
+    for _ in range(1000):
+        (name,) = names(queue)
+        served.append(name)
+        queue.add(order(name, name, 64, name), -1.0)
+    short, long, batch = map(served.count, (1, 2, 3))
+    assert 0.24 < long / short < 0.26 and 0.018 < batch / (short + long) < 0.022

@@ -15,6 +15,7 @@ from shoal.engine.link import Link
 from shoal.engine.version import Version
 from shoal.model.arithmetic import Floats
 from shoal.model.trunk.forward import PAGE_TOKENS
+from shoal.model.trunk.shares import SHORT
 from shoal.text.sampler import Pick, Sampler
 from shoal.wire.chat_messages import Start, Started, Token, Waiting
 from shoal.wire.peers import Message
@@ -238,13 +239,13 @@ class Pass(msgspec.Struct, eq=False):
     following: "Pass | None" = None
 
     @classmethod
-    def of(cls, chat: Chat, start: int, end: int) -> "Pass":
+    def of(cls, chat: Chat, start: int, end: int, is_owed: bool) -> "Pass":
         token_buffer, version = chat.token_buffer, chat.version
         scored = max(end - max(start, token_buffer.sampled - 1), 0)
         weight = 2 + (end - start) * (1 + start / version.width)  # Reading the weights costs about two rows.
         is_reply = start >= chat.feed_until
-        urgency = 0 if is_reply else 1 + chat.turn.kind
-        return cls(chat, version, start, end, end - start, is_reply, scored, weight, urgency)
+        urgency = 0 if is_reply else SHORT if is_owed else SHORT + chat.turn.kind
+        return cls(chat, version, start, end, end - start, is_reply, scored, weight, urgency, is_owed=is_owed)
 
     def pages(self, start: int) -> "array[int]":
         """Those of its sequence, from that position to its own end."""

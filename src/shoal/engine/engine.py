@@ -64,6 +64,7 @@ class Engine:
         self._busy = self._stranded_s = 0.0
         self.schedule, self.update = scheduler.schedule, scheduler.update
         self.ready, self.prefill_due_at = scheduler.ready, scheduler.prefill_due_at
+        self._sample_more = scheduler.passes.sample_more
         self._handlers: dict[type, Callable[[Link, Any, float], None]] = {
             Start: self._chats.start,
             Stop: chats.stop,
@@ -115,11 +116,12 @@ class Engine:
             self._handlers[type(message)](link, message, now)
 
     def release(self, now: float) -> float:
-        """Sends the tokens whose time has come. Returns when there will be more to do unasked."""
-        output = self._chats.output
+        """Ends a turn, and sends the tokens that are due. Returns when there will be more to do unasked."""
+        output, is_behind = self._chats.output, self._sample_more(now)
         if output.due_at <= now:
             output.release_due(now)
-        return min(output.due_at, self.ready.look_at_parked(now)) if self.ready.parked else output.due_at
+        due_at = now if is_behind else output.due_at
+        return min(due_at, self.ready.look_at_parked(now)) if self.ready.parked else due_at
 
     def tick(self, now: float, busy: float = 0.0) -> None:
         """Every TICK_S. `busy` is the share of its processors' time that the process has just used."""

@@ -5,6 +5,8 @@
 
 from dataclasses import dataclass
 
+from shoal.model.trunk.shares import BATCH, LONG, SHARES
+
 
 @dataclass(frozen=True, kw_only=True)
 class Rules:
@@ -15,10 +17,13 @@ class Rules:
     inline_decode_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
     inline_prefill_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
     most_unchecked_tokens: int = 64
+    # Fronts give up on an engine that is silent for a second. So one turn of its event loop ends once it has
+    turn_logits: int = 1 << 21  # sampled from so many logits,
+    turn_pages: int = 4096  # or gone through so many pages of waiting prompts.
 
     # Admission.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
-    long_share: float = 0.25  # Long prompts' least pace over short ones', and the same for memory.
+    long_share: float = SHARES[LONG]  # Long prompts' least pace over short ones', and the same for memory.
     promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
     longest_wait_s: float = 600.0
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
@@ -43,7 +48,7 @@ class Rules:
     kept_share: float = 0.9  # Of what an engine spends. The rest is dealt anew, so that shares even out.
     long_of_replies: float = 0.5  # However full it is, long prompts get so many tokens for each of a reply,
     lasting_of_replies: float = 3.0  # or so many once their queue lasts, unless the devices are full,
-    batch_of_replies: float = 0.02  # and batch work so many.
+    batch_of_replies: float = SHARES[BATCH]  # and batch work so many.
     flight_units: float = 10.0  # A prompt's time in flight at each layer,
     check_units: float = 60.0  # and after the last, until the slowest of its many checks is in.
 

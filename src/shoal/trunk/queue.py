@@ -6,12 +6,13 @@ plain lists are several times quicker than NumPy (journal/shared-trunk.md).
 
 import itertools
 import math
-from bisect import insort
+from bisect import bisect_left, insort
 from collections import OrderedDict
 from typing import NamedTuple
 
 from shoal.model.format import Architecture
 from shoal.model.trunk.arena import HEAD, ORDER, STAGES_AT_END
+from shoal.model.trunk.shares import Shares
 
 COMING_S = 1.0  # For about so long a reply counts as bound for its next stage. It may have been abandoned.
 FADE_EVERY_S = COMING_S / 50
@@ -21,6 +22,14 @@ PATIENCE_S = (
 INDEXED_SHARE = 1 / 20  # Of what a position costs attention, it costs an indexer so much.
 
 Waiting = tuple[int, int, float, int, int, bytes]  # An order's urgency, turn, weight, arena, rows and bytes.
+
+
+class Place(NamedTuple):
+    """Of a prompt's order."""
+
+    since: float
+    stage: int
+    waiting: Waiting
 
 
 class Batch(NamedTuple):
@@ -39,7 +48,8 @@ class Queue:
         self._replies: dict[int, list[Waiting]] = {}
         self._prompts: dict[int, list[Waiting]] = {}
         self._turns = itertools.count()
-        self._prompts_since = OrderedDict[int, float]()  # By turn.
+        self._places: dict[int, OrderedDict[int, Place]] = {}  # By urgency and turn. None is empty.
+        self._shares = Shares()
         # These are by stage too. As indexes, the negative ones come last.
         self._next = [*range(1, shape.layers), HEAD, *[0] * STAGES_AT_END]
         self._waits = [0] * len(self._next)  # The batches that its replies have waited, in all.
@@ -57,7 +67,7 @@ class Queue:
             weight = rows * (1 + attended / self._row_positions)
             waiting = urgency, next(self._turns), weight, arena, rows, orders[start:end]
             if urgency:
-                self._prompts_since[waiting[1]] = now
+                self._places.setdefault(urgency, OrderedDict())[waiting[1]] = Place(now, stage, waiting)
                 insort(self._prompts.setdefault(stage, []), waiting)
             else:
                 self._replies.setdefault(stage, []).append(waiting)
@@ -65,20 +75,22 @@ class Queue:
     def drop(self, arena: int) -> None:
         for by_stage in self._replies, self._prompts:
             for stage, waiting in list(by_stage.items()):
+                for urgency, turn, *_ in (each for each in waiting if each[0] and each[3] == arena):
+                    self._forget(urgency, turn)
                 waiting[:] = [each for each in waiting if each[3] != arena]
                 if not waiting:
                     del by_stage[stage]
-        kept = sorted(each[1] for waiting in self._prompts.values() for each in waiting)
-        self._prompts_since = OrderedDict((turn, self._prompts_since[turn]) for turn in kept)
 
     def take(self, is_prompts_turn: bool, now: float) -> Batch:
         """Its first order leads it. Others of that stage come along if they fit, the most urgent first."""
-        are_prompts_due = (
-            is_prompts_turn and next(iter(self._prompts_since.values()), now) + PATIENCE_S <= now
+        leader = (
+            self._leading_prompt(now) if self._places and (is_prompts_turn or not self._replies) else None
         )
-        is_urgent = bool(self._replies) and not are_prompts_due
-        stage = self._choose_stage() if is_urgent else min(self._prompts, key=self._prompts.__getitem__)
+        is_urgent = leader is None
+        stage = leader.stage if leader else self._choose_stage()
         replies, prompts = self._replies.pop(stage, []), self._prompts.pop(stage, [])
+        if leader:
+            prompts.insert(0, prompts.pop(bisect_left(prompts, leader.waiting)))
         line = replies + prompts if is_urgent else [prompts[0], *replies, *prompts[1:]]
         by_arena: dict[int, bytes] = {}
         left, rows, taken = float(self._most_rows), 0, list[bytes]()
@@ -87,7 +99,8 @@ class Queue:
                 break
             taken.append(order)
             if urgency:
-                del self._prompts_since[turn]
+                self._shares.on_served(urgency, weight, self._places)
+                self._forget(urgency, turn)
             by_arena[arena], rows = by_arena.get(arena, b"") + order, rows + its_rows
         taken_replies = min(len(taken) - (not is_urgent), len(replies))
         if rest := replies[taken_replies:]:
@@ -97,6 +110,18 @@ class Queue:
         if taken_replies:
             self._note_replies(stage, taken_replies, now)
         return Batch(stage, is_urgent, rows, b"".join(taken), by_arena)
+
+    def _leading_prompt(self, now: float) -> Place | None:
+        """The oldest of the urgency that is due. None while all may yet come along with replies."""
+        firsts = {urgency: next(iter(places.values())) for urgency, places in self._places.items()}
+        if self._replies and all(now < first.since + PATIENCE_S for first in firsts.values()):
+            return None
+        return firsts[self._shares.choose({urgency: first.waiting[2] for urgency, first in firsts.items()})]
+
+    def _forget(self, urgency: int, turn: int) -> None:
+        del self._places[urgency][turn]
+        if not self._places[urgency]:
+            del self._places[urgency]
 
     def _choose_stage(self) -> int:
         """That whose replies have waited longest, times the group that they are about to form.

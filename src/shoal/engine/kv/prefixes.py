@@ -3,6 +3,7 @@
 from bisect import bisect_left, insort
 from collections import Counter
 from operator import attrgetter
+from typing import NamedTuple
 
 from shoal.engine.kv.sequence import Sequence, SharedPage, pages_for
 from shoal.engine.rules import LEAST_AWAITED_TOKENS
@@ -13,6 +14,17 @@ from shoal.text.sampler import Pick
 from shoal.wire.chat_messages import FindPrefixes, FoundPrefixes, Match
 
 _tokens_of = attrgetter("tokens")
+
+
+class Awaited(NamedTuple):
+    """The sequence that is computing a prefix, and where that ends."""
+
+    reader: Sequence
+    end: int
+
+    @property
+    def is_over(self) -> bool:
+        return self.reader.settled >= self.end or not self.reader.running
 
 
 class Prefixes:
@@ -122,8 +134,8 @@ class Prefixes:
             if self._readers.get(claim) is sequence:
                 del self._readers[claim]
 
-    def is_being_prefilled(self, sequence: Sequence) -> bool:
-        """Whether another is computing enough of what this one lacks next. That one is then awaited."""
+    def awaited(self, sequence: Sequence) -> Awaited | None:
+        """If another is computing enough of what this one lacks next."""
         page = (sequence.settled + 1) // PAGE_TOKENS
         start, end = page * PAGE_TOKENS, (page + 1) * PAGE_TOKENS
         reader = self._readers.get(_claim(sequence, page + 1)) if end < sequence.known else None
@@ -132,11 +144,15 @@ class Prefixes:
             end = min(end, len(reader.given) - 1, len(sequence.given) - 1)
             end = start + common_length(reader.given[start:end], sequence.given[start:end])
             if end - sequence.settled < LEAST_AWAITED_TOKENS:
-                return False
+                return None
         if reader is None or reader.settled >= end or (reader.is_batch and not sequence.is_batch):
-            return False
+            return None
         reader.is_awaited = True
-        return True
+        if not sequence.is_scored:  # That passes its scores on as they come, or all would leave in one turn.
+            pages = range(page + 1, min(sequence.known - 1, reader.known) // PAGE_TOKENS + 1)
+            shared = bisect_left(pages, True, key=lambda at: reader.prefix(at) != sequence.prefix(at))
+            end = max(end, (page + shared) * PAGE_TOKENS)
+        return Awaited(reader, end)
 
 
 def _claim(sequence: Sequence, page: int) -> tuple[str, bytes]:

@@ -12,6 +12,8 @@ from typing import NamedTuple
 from shoal.engine.chat import Chat, Kind, Status, Turn
 from shoal.engine.kv.first_starts import FirstStarts
 from shoal.engine.kv.pages import Pages
+from shoal.engine.kv.prefixes import Awaited
+from shoal.engine.kv.sequence import pages_for
 from shoal.engine.plan.budget import Budget
 from shoal.engine.plan.headroom import Headroom
 from shoal.engine.plan.passes import Passes
@@ -38,7 +40,8 @@ class Admission:
         self._stalled: dict[
             str, str
         ] = {}  # Versions whose running chats all lack a slice, with one of those.
-        self._sharing: list[Chat] = []  # Those that await a prefix.
+        self._sharing: dict[Chat, Awaited] = {}  # They take no page of their prefix until it is all read.
+        self._left_pages = 0  # That this call may still go through.
         self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
         self._running: set[Chat] = set()
         self._batch: dict[Chat, None] = {}  # The batch work that runs, the oldest first.
@@ -106,7 +109,7 @@ class Admission:
         if self.waiting.pop(chat, None) is not None:
             self._kept[chat.request.key] = now + self._rules.place_kept_s, chat.turn
             if status is Status.AWAITS_PREFIX:
-                self._sharing.remove(chat)
+                del self._sharing[chat]
             else:
                 self._queue(chat).leave(chat)
         elif status is Status.RUNNING:
@@ -123,7 +126,7 @@ class Admission:
     def wait_s(self, chat: Chat) -> float:
         queue = self._queue(chat)
         if chat.status is Status.AWAITS_PREFIX:
-            return self._time_s(queue, chat.uncomputed_tokens)
+            return self._time_s(queue, max(chat.sequence.known - self._sharing[chat].reader.settled, 0))
         prefill_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due) - queue.own_tokens[chat])
         return max(prefill_s, self._memory_waits_s(queue)[queue.place(chat)])
 
@@ -150,11 +153,8 @@ class Admission:
         while moved:
             chat = moved.pop()
             self._queue(chat).recount(chat)
-        sharing, self._sharing = self._sharing, []
-        for chat in sharing:
-            self._reuse(chat, now)
-            self._join(chat, now)
-        is_held = False
+        self._wake_sharers(now)
+        self._left_pages, is_held = self._rules.turn_pages, False
         for short, long, _ in self._queues.values():
             is_held |= self._fill(long, now) | self._fill(short, now)
         if not is_held:
@@ -165,7 +165,7 @@ class Admission:
     def review(self, elapsed_s: float, now: float) -> None:
         self._kept = {key: kept for key, kept in self._kept.items() if kept[0] >= now}
         self.lacks_memory = any(queue.lacks_memory for queue in self._chats_queues())
-        stale_at = now - self._rules.notice_period_s
+        stale_at, self._left_pages = now - self._rules.notice_period_s, self._rules.turn_pages
         for queue in self._every_queue():
             queue.review(elapsed_s, self._budget.allowances[queue.kind].most_flying_tokens)
             for (chat, ahead), memory_s in zip(
@@ -173,14 +173,7 @@ class Admission:
             ):
                 if self.waiting[chat] <= stale_at:
                     self._tell(chat, max(self._time_s(queue, ahead), memory_s), now)
-                    # This keeps its prefix from being let go. What is known by now may suit another queue.
-                    self._reuse(chat, now)
-                    has_changed = chat.uncomputed_tokens != chat.new_tokens
-                    if has_changed or self._pages.prefixes.is_being_prefilled(chat.sequence):
-                        queue.leave(chat)
-                        self._join(chat, now)
-                    else:
-                        queue.count_own_tokens(chat)
+                    self._refresh(chat, queue, now)
         for chat in self._sharing:
             if self.waiting[chat] <= stale_at:
                 self._tell(chat, self.wait_s(chat), now)
@@ -188,6 +181,33 @@ class Admission:
 
     def retire(self, versions: set[str]) -> None:
         self._queues = {version: queues for version, queues in self._queues.items() if version in versions}
+
+    def _wake_sharers(self, now: float) -> None:
+        self._left_pages = self._rules.turn_pages
+        for chat in [chat for chat, awaited in self._sharing.items() if awaited.is_over]:
+            if self._is_turn_over():
+                return
+            del self._sharing[chat]
+            self._reuse(chat, now)
+            self._join(chat, now)
+
+    def _refresh(self, chat: Chat, queue: WaitingQueue, now: float) -> None:
+        """This keeps its prefix from being let go. What is known by now may suit another queue."""
+        if self._left_pages <= 0:
+            self._pages.keep(chat.sequence, now)
+            return
+        self._reuse(chat, now)
+        if chat.uncomputed_tokens != chat.new_tokens or self._pages.prefixes.awaited(chat.sequence):
+            queue.leave(chat)
+            self._join(chat, now)
+        else:
+            queue.count_own_tokens(chat)
+
+    def _is_turn_over(self) -> bool:
+        """Then the next goes on at once."""
+        if self._left_pages <= 0:
+            self.due_at = -math.inf
+        return self._left_pages <= 0
 
     def _fill(self, queue: WaitingQueue, now: float) -> bool:
         """Starts passes while the budget allows. Returns whether any is held."""
@@ -233,10 +253,11 @@ class Admission:
             if queue is long and self._must_yield(long, short):
                 queue.lacks_memory = True
                 break
+            if self._is_turn_over():
+                break
             self._reuse(chat, now)
-            if self._pages.prefixes.is_being_prefilled(chat.sequence):
+            if self._awaits_prefix(chat):
                 queue.leave(chat)
-                self._await_prefix(chat)
             elif queue is short and self._kind(chat) is Kind.LONG:  # Its KV was taken while it waited.
                 queue.leave(chat)
                 self._join(chat, now)
@@ -257,6 +278,7 @@ class Admission:
     def _reuse(self, chat: Chat, now: float) -> None:
         """Scores that others have made are passed on as they come, or all would leave in one turn."""
         released = chat.token_buffer.released
+        self._left_pages -= pages_for(chat.sequence.known)
         self._pages.reuse(chat.sequence, now)
         if chat.token_buffer.released > released:
             chat.tell()
@@ -291,7 +313,9 @@ class Admission:
     def _let_in(self, chat: Chat, now: float) -> bool:
         sequence = chat.sequence
         tokens, is_batch = self._tokens_to_promise(chat), chat.request.is_batch
-        if is_batch and not self._pages.can_spare(sequence, tokens, now):
+        # Batch work leaves conversations their cache, but not at the cost of its share.
+        may_evict = not is_batch or not self._batch or self._is_owed(self._queue(chat))
+        if not (may_evict or self._pages.can_spare(sequence, tokens, now)):
             return False
         while not self._pages.run(sequence, tokens):
             if is_batch or not self._preempt():
@@ -322,8 +346,7 @@ class Admission:
 
     def _join(self, chat: Chat, now: float) -> None:
         """The queue that suits what it still lacks, unless another chat is reading that."""
-        if self._pages.prefixes.is_being_prefilled(chat.sequence):
-            self._await_prefix(chat)
+        if self._awaits_prefix(chat):
             return
         if chat.turn.kind is not self._kind(chat):
             chat.turn = self._turn(chat, now)
@@ -331,9 +354,10 @@ class Admission:
             chat.status = Status.QUEUED
         self._queue(chat).join(chat)
 
-    def _await_prefix(self, chat: Chat) -> None:
-        chat.status = Status.AWAITS_PREFIX
-        self._sharing.append(chat)
+    def _awaits_prefix(self, chat: Chat) -> bool:
+        if awaited := self._pages.prefixes.awaited(chat.sequence):
+            chat.status, self._sharing[chat] = Status.AWAITS_PREFIX, awaited
+        return bool(awaited)
 
     def _turn(self, chat: Chat, now: float) -> Turn:
         kind, request = self._kind(chat), chat.request

@@ -168,10 +168,11 @@ class Budget:
         room = np.interp(fleet.devices_load, (rules.long_ceilings[0], 1.0), (1.0, 0.0))
         lasting_per_s = float(lasting * room) * self.replies_per_s
         beside_short_per_s = rules.long_share * self.allowances[Kind.SHORT].spent_per_s
+        prompts_per_s = sum(self.allowances[kind].spent_per_s for kind in (Kind.SHORT, Kind.LONG))
         floors_per_s = {
             Kind.SHORT: least_per_s / rules.long_share,
             Kind.LONG: max(least_per_s, lasting_per_s, beside_short_per_s),
-            Kind.BATCH: self._owed_batch_per_s,
+            Kind.BATCH: self._owed_batch_per_s or rules.batch_of_replies * prompts_per_s,
         }
         delay_s = max(fleet.delay_s, FELT_S) if self._is_beside_replies else fleet.delay_s
         for kind, allowance in self.allowances.items():

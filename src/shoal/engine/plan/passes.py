@@ -18,7 +18,7 @@ from shoal.engine.plan.ready import Ready
 from shoal.engine.remote.bundles import Bundles
 from shoal.engine.remote.routes import Routes
 from shoal.engine.rules import Rules
-from shoal.engine.run.batch import Batch, take_back
+from shoal.engine.run.batch import Batch, Returns
 from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.text.sampler import Pick
 
@@ -44,6 +44,7 @@ class Passes:
         self.bundles = Bundles(routes, self, self.ready.add)
         self._module = ModuleDrafter(routes, self.bundles, self.ready.add)
         self.moved: set[Chat] = set()  # Their prompts have, so admission may be able to send more.
+        self._returns = Returns(rules.turn_logits)
         self.rollbacks = 0
         self.work_tokens = 0
         self._rules, self._pages, self._cadence = rules, pages, cadence
@@ -73,8 +74,7 @@ class Passes:
         start, end = chat.fed, min(chat.fed + self._rules.chunk_tokens, chat.feed_until)
         # A scored prompt's tokens go into the token buffer like drafts that are always right.
         chat.token_buffer.tokens += chat.sequence.given[chat.token_buffer.drafted : end + 1]
-        self._start_pass(chat, end)
-        chat.passes[-1].is_owed = is_owed
+        self._start_pass(chat, end, is_owed)
         return end - start
 
     def stop(self, chat: Chat) -> None:
@@ -86,7 +86,7 @@ class Passes:
     def commit(self, batch: Batch, now: float) -> None:
         self.ready.costs[batch.is_urgent].learn(batch)
         layers, has_module = batch.version.layers, batch.version.trunk.multi_token
-        for pass_, rows in take_back(batch):
+        for pass_, rows in self._returns.take_back(batch):
             if (layer := pass_.layer) >= layers:
                 self._commit_end(pass_, now)
                 continue
@@ -103,6 +103,13 @@ class Passes:
                 self.bundles.ask(pass_, layer, rows[-row_bytes * pass_.scored :], now)
             else:
                 self._finish(pass_, now)
+
+    def sample_more(self, now: float) -> bool:
+        """Once in each turn of the event loop. Returns whether any logits were waiting for that."""
+        is_behind = bool(self._returns.unsampled)
+        for pass_ in self._returns.next_turn():
+            self._commit_end(pass_, now)
+        return is_behind
 
     def _commit_end(self, pass_: Pass, now: float) -> None:
         if isinstance(pass_, Chain):
@@ -192,9 +199,9 @@ class Passes:
                 self._start_pass(chat, end)
         self._start_pass(chat, token_buffer.drafted)
 
-    def _start_pass(self, chat: Chat, end: int) -> None:
+    def _start_pass(self, chat: Chat, end: int, is_owed: bool = False) -> None:
         self._pages.grow(chat.sequence, end)
-        pass_ = Pass.of(chat, chat.fed, end)
+        pass_ = Pass.of(chat, chat.fed, end, is_owed)
         if chat.passes and (previous := chat.passes[-1]).finished_at is None:
             pass_.previous, previous.following = previous, pass_
         if pass_.previous is None or pass_.previous.layer > 0:

@@ -7,6 +7,7 @@ import math
 from shoal.engine.chat import Pass, Turn
 from shoal.engine.rules import FADING, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, write_orders
+from shoal.model.trunk.shares import Shares
 
 
 class Cost:
@@ -31,7 +32,8 @@ class Ready:
 
     def __init__(self, rules: Rules) -> None:
         self.replies: list[Pass] = []
-        self.prompts: list[tuple[Turn, int, int, Pass]] = []  # A heap.
+        self.prompts: dict[int, list[tuple[Turn, int, int, Pass]]] = {}  # Heaps by urgency. None is empty.
+        self._shares = Shares()
         # Until another process has worked out their grammar, slots are free, or an abandoned order is back.
         self.parked: list[Pass] = []
         self._look_at = 0.0
@@ -54,7 +56,9 @@ class Ready:
         elif pass_.is_reply:
             self.replies.append(pass_)
         else:
-            heapq.heappush(self.prompts, (pass_.chat.turn, pass_.start, next(self._serial), pass_))
+            turn = Turn() if pass_.is_owed else pass_.chat.turn
+            heap = self.prompts.setdefault(pass_.urgency, [])
+            heapq.heappush(heap, (turn, pass_.start, next(self._serial), pass_))
 
     def look_at_parked(self, now: float) -> float:
         """Returns when to look again."""
@@ -75,13 +79,18 @@ class Ready:
         passes: list[Pass] = []
         left_s, unit_s = self._budget_s, self.costs[False].unit_s
         while self.prompts:
-            pass_ = self.prompts[0][-1]
+            urgency = self._shares.choose({each: heap[0][-1].weight for each, heap in self.prompts.items()})
+            heap = self.prompts[urgency]
+            pass_ = heap[0][-1]
             if pass_.live:
                 left_s -= pass_.weight * unit_s
                 if passes and left_s < 0:
                     break
                 passes.append(pass_)
-            heapq.heappop(self.prompts)
+                self._shares.on_served(urgency, pass_.weight, self.prompts)
+            heapq.heappop(heap)
+            if not heap:
+                del self.prompts[urgency]
         return self._batch(False, passes) if passes else None
 
     def _batch(self, is_urgent: bool, passes: list[Pass]) -> Batch:

@@ -2,6 +2,7 @@
 
 import logging
 from array import array
+from collections import deque
 from collections.abc import Iterator
 from time import perf_counter
 
@@ -62,22 +63,47 @@ def write_orders(version: Version, passes: list[Pass], held_back: list[Pass]) ->
     return b"".join(orders), weight
 
 
-def take_back(batch: Batch) -> Iterator[tuple[Pass, bytes]]:
-    """The live passes of a computed batch, each with its rows for the experts.
+class Returns:
+    """Takes passes back from computed batches. What one turn can't sample waits for the next."""
 
-    After the last layer they have no rows. A head gives a pass its `picks`, and the module its `lead`.
-    """
-    trunk, layers = batch.version.trunk, batch.version.layers
-    opened, routed, size = trunk.open, trunk.routed, trunk.routed_bytes
-    for slot in memoryview(batch.orders).cast("i")[FIRST::FIELDS]:
-        pass_: Pass = opened.pop(slot)
-        if not pass_.live:
-            pass_.on_last_order_back()
-        elif pass_.layer < layers:
-            yield pass_, routed[slot * size : (slot + pass_.rows) * size].tobytes()
-        else:
-            _read_end(pass_, trunk)
-            yield pass_, b""
+    def __init__(self, turn_logits: int) -> None:
+        self.unsampled = deque[Pass]()  # Their orders still count as out.
+        self._turn_logits = self._left_logits = turn_logits
+
+    def take_back(self, batch: Batch) -> Iterator[tuple[Pass, bytes]]:
+        """The live passes, each with its rows for the experts.
+
+        After the last layer they have no rows. A head gives a pass its `picks`, and the module its `lead`.
+        """
+        trunk, layers = batch.version.trunk, batch.version.layers
+        opened, routed, size = trunk.open, trunk.routed, trunk.routed_bytes
+        for slot in memoryview(batch.orders).cast("i")[FIRST::FIELDS]:
+            pass_: Pass = opened.pop(slot)
+            if not pass_.live:
+                pass_.on_last_order_back()
+            elif pass_.layer < layers:
+                yield pass_, routed[slot * size : (slot + pass_.rows) * size].tobytes()
+            elif pass_.logits >= 0 and self._left_logits <= 0:
+                opened[slot] = pass_
+                self.unsampled.append(pass_)
+            else:
+                yield self._read(pass_), b""
+
+    def next_turn(self) -> Iterator[Pass]:
+        self._left_logits = self._turn_logits
+        while self.unsampled and self._left_logits > 0:
+            pass_ = self.unsampled.popleft()
+            del pass_.version.trunk.open[pass_.slot]
+            if pass_.live:
+                yield self._read(pass_)
+            else:
+                pass_.on_last_order_back()
+
+    def _read(self, pass_: Pass) -> Pass:
+        if pass_.logits >= 0:
+            self._left_logits -= pass_.scored * pass_.version.shape.vocab
+        _read_end(pass_, pass_.version.trunk)
+        return pass_
 
 
 def _order_start(pass_: Pass, trunk: TrunkClient) -> bytes:

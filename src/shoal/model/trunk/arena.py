@@ -49,7 +49,7 @@ class Order(NamedTuple):
     rows: int
     position: int  # Of the first of those.
     logits: int  # The first row of `logits` that a head fills.
-    urgency: int  # 0 for a reply. Prompts have more, and wait for all that have less.
+    urgency: int  # 0 for a reply. Prompts have more, as in shares.py.
 
 
 ARENA, STAGE, FIRST, SLOT, ROWS, POSITION, LOGITS, URGENCY, FIELDS = range(9)

@@ -1,0 +1,60 @@
+"""Long prompts and batch work get their shares also where the engine's own trunk or memory is the limit."""
+
+import pytest
+
+from shoal.engine.rules import WARM_S
+from tests.engine.fleet import Fleet
+from tests.engine.hosting import commit
+from tests.engine.test_admission import LONG, ask
+from tests.engine.test_batch_work import submit_many
+from tests.engine.test_memory import pages_bytes
+
+
+class SlowTrunk(Fleet):
+    """It computes one pass of a prompt a turn, while its devices could do far more."""
+
+    def __init__(self):
+        super().__init__(short_prompt_tokens=100, prefill_budget_s=1e-9)
+
+    def _compute(self):
+        for is_urgent in True, False:
+            if batch := self.engine.schedule(is_urgent, self.now):
+                commit(self.engine, batch, self.now)
+        self.engine.release(self.now)
+
+
+def short_tokens_beside(fleet, reply, most):
+    shorts = []
+    while not reply.done and 90 * len(shorts) < most:
+        if sum(not short.done for short in shorts) < 20:
+            shorts.append(ask(fleet, 90, account="bob"))
+        else:
+            fleet.turn()
+    return 90 * sum(short.done for short in shorts)
+
+
+def test_short_prompts_that_fill_the_trunk_leave_a_long_one_its_share():
+    """That is a quarter of their work. Its tokens attend to more, so each is two or three times theirs."""
+    fleet = SlowTrunk()
+    long = ask(fleet, LONG)
+    assert 4 * LONG < short_tokens_beside(fleet, long, 30 * LONG) < 14 * LONG
+    long.assert_exact()
+
+
+def test_they_leave_batch_work_its_share_too():
+    fleet = SlowTrunk()
+    (line,) = submit_many(fleet, 1, 30, 1)
+    assert short_tokens_beside(fleet, line, 300 * 30) < 100 * 30
+    line.assert_exact()
+
+
+@pytest.mark.parametrize("max_tokens", [1, 20])
+def test_batch_work_goes_on_while_recent_conversations_fill_the_cache(max_tokens):
+    fleet = Fleet(kv_bytes=pages_bytes(6))
+    for _ in range(8):
+        fleet.finish(ask(fleet, 40, max_tokens=max_tokens))
+    lines = submit_many(fleet, 3, 10, 3)
+    while fleet.now < WARM_S / 2 and not all(line.done for line in lines):
+        fleet.finish(ask(fleet, 40, max_tokens=max_tokens))
+    for line in lines:
+        line.assert_exact()
