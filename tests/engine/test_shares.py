@@ -13,8 +13,8 @@ from tests.engine.test_memory import pages_bytes
 class SlowTrunk(Fleet):
     """It computes one pass of a prompt a turn, while its devices could do far more."""
 
-    def __init__(self):
-        super().__init__(short_prompt_tokens=100, prefill_budget_s=1e-9)
+    def __init__(self, **rules):
+        super().__init__(short_prompt_tokens=100, prefill_budget_s=1e-9, **rules)
 
     def _compute(self):
         for is_urgent in True, False:
@@ -48,6 +48,16 @@ def test_they_leave_batch_work_its_share_too():
     line.assert_exact()
 
 
+def test_an_accounts_many_short_prompts_do_not_queue_at_the_trunk_ahead_of_anothers():
+    fleet = SlowTrunk(trunk_backlog_s=0.005)
+    fleet.finish(ask(fleet, 30))
+    many = [ask(fleet, 30) for _ in range(150)]
+    fleet.run(0.5)
+    before = sum(reply.done for reply in many)
+    fleet.finish(ask(fleet, 30, account="bob"))
+    assert sum(reply.done for reply in many) < before + 30
+
+
 @pytest.mark.parametrize("max_tokens", [1, 20])
 def test_batch_work_goes_on_while_recent_conversations_fill_the_cache(max_tokens):
     fleet = Fleet(kv_bytes=pages_bytes(6))
@@ -56,5 +66,17 @@ def test_batch_work_goes_on_while_recent_conversations_fill_the_cache(max_tokens
     lines = submit_many(fleet, 3, 10, 3)
     while fleet.now < WARM_S / 2 and not all(line.done for line in lines):
         fleet.finish(ask(fleet, 40, max_tokens=max_tokens))
+    for line in lines:
+        line.assert_exact()
+
+
+def test_batch_work_goes_on_while_chats_queue_for_memory():
+    fleet, chats = Fleet(kv_bytes=pages_bytes(12)), []
+    while len(chats) < 30:
+        chats.append(ask(fleet, 5, max_tokens=fleet.rng.randint(20, 50)))
+    lines = submit_many(fleet, 2, 70, 3)
+    while len(chats) < 600 and not all(line.done for line in lines):
+        chats += [ask(fleet, 5, max_tokens=fleet.rng.randint(20, 50))] if chats[-20].tokens else []
+        fleet.turn()
     for line in lines:
         line.assert_exact()

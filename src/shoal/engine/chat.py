@@ -106,8 +106,10 @@ class Chat:
     reply waits for admission too.
     """
 
-    def __init__(self, request: Start, sequence: Sequence) -> None:
+    def __init__(self, request: Start, sequence: Sequence, now: float) -> None:
         self.request, self.sequence = request, sequence
+        self.came_at, self.ends_at = now, now + max(request.timeout_s, 0.0)  # Its last listener's deadline.
+        self.has_started = False
         self.token_buffer, self.version = sequence.token_buffer, sequence.version
         self.most_tokens = len(request.prompt) + request.max_tokens
         self.repeats_until = len(request.prompt) + len(request.reply) + len(request.repeats)
@@ -219,6 +221,7 @@ class Pass(msgspec.Struct, eq=False):
     scored: int  # How many of its last rows need logits.
     weight: float  # Its work at one layer, in rows without attention.
     urgency: int = 0  # As in its orders.
+    lap: tuple[float, int] = 0.0, 0  # Of a reply's: when its decode began, and how many tokens were checked.
     slot: int = -1  # Its first in the trunk's arena, from its first order to its last.
     logits: int = -1  # The same for its rows of logits, while it is at a head.
     held_pages: "array[int] | None" = None  # Those that its last order writes, if it is abandoned meanwhile.
@@ -245,7 +248,10 @@ class Pass(msgspec.Struct, eq=False):
         weight = 2 + (end - start) * (1 + start / version.width)  # Reading the weights costs about two rows.
         is_reply = start >= chat.feed_until
         urgency = 0 if is_reply else SHORT if is_owed else SHORT + chat.turn.kind
-        return cls(chat, version, start, end, end - start, is_reply, scored, weight, urgency, is_owed=is_owed)
+        lap = chat.timing.decode_start[0], token_buffer.checked
+        return cls(
+            chat, version, start, end, end - start, is_reply, scored, weight, urgency, lap, is_owed=is_owed
+        )
 
     def pages(self, start: int) -> "array[int]":
         """Those of its sequence, from that position to its own end."""

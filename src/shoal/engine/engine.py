@@ -9,6 +9,7 @@ is checked is released, shared or mirrored. A silent dispatcher's bundles go to 
 """
 
 import math
+import secrets
 from collections.abc import Callable
 from functools import partial
 from typing import Any, cast
@@ -59,7 +60,7 @@ class Engine:
         self._others: dict[Link, Load] = {}  # The other engines' last reports.
         self._gauge = FleetUnits()
         self.is_trunk_silent = False  # Its host says so. Then it lacks every layer.
-        self._ticks = 0
+        self._ticks, self._life = 0, secrets.randbits(62)
         self._reviewed_at: float | None = None
         self._busy = self._stranded_s = 0.0
         self.schedule, self.update = scheduler.schedule, scheduler.update
@@ -166,6 +167,7 @@ class Engine:
             batch_chats=len(chats.by_key) - len(chats.interactive),
             is_starved=self.starvation.is_bad,
             replies_per_s=self._budget.replies_per_s,
+            life=self._life,
         )
 
     def metrics(self) -> dict[str, float]:

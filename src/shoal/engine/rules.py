@@ -14,9 +14,14 @@ class Rules:
     chunk_tokens: int = 32  # Chunked prefill: a prompt goes through the layers in passes of this size.
     prefill_budget_s: float = 0.01  # Of one batch of prompts.
     shared_prefill_s: float = 0.02  # So much work of its prompts may be at a shared trunk, at least a pass.
+    trunk_backlog_s: float = 0.5  # No prompt's pass starts while so much of its kind waits for the trunk.
     inline_decode_s: float = 0.005  # A batch that is quicker than this is not worth a thread's hand-off.
     inline_prefill_s: float = 0.0005  # Less, since replies wait for what runs on the event loop.
-    most_unchecked_tokens: int = 64
+    most_unchecked_tokens: int = (
+        64  # A reply runs so far ahead of its checks. While those queue, it runs only
+    )
+    unchecked_s: float = 2.0  # as far as they get in so long, or in `check_units`,
+    least_unchecked_passes: int = 4  # but at least so far.
     # Fronts give up on an engine that is silent for a second. So one turn of its event loop ends once it has
     turn_logits: int = 1 << 21  # sampled from so many logits,
     turn_pages: int = 4096  # or gone through so many pages of waiting prompts.
@@ -24,14 +29,22 @@ class Rules:
     # Admission.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
     long_share: float = SHARES[LONG]  # Long prompts' least pace over short ones', and the same for memory.
+    batch_line_share: float = (
+        0.25  # Of the memory. One batch line of up to this size runs however short that is.
+    )
     promised_tokens: int = 1024  # How much of a reply's memory is set aside at a time.
     longest_wait_s: float = 600.0
+    booked_slack: float = (
+        0.8  # A new chat's expected delay may take this share of the time that it can spare,
+    )
+    harmless_delay: float = 0.1  # and this share of its deadline in any case.
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.
     few_chats: int = 8  # There is always room for so many.
 
     # The budget. A ceiling is a load of the fleet, which is 1 when it is full, and more while work queues.
+    full_load: float = 0.9  # From here on, each further reply slows the others.
     short_ceiling: float = 2.0
     long_ceilings: tuple[float, ...] = 0.7, 0.8, 1.15  # Where each prompt is held for
     long_waits_s: tuple[float, ...] = 0.0, 7.0, 20.0  # so long. Without replies, the last holds at once.
@@ -142,6 +155,7 @@ REPORT_UNITS = 16.0  # Dispatchers report the devices' mean over so long a time.
 FELT_S = 1.0  # Frames and replies take at least so long to show a change.
 
 REMEMBERED_S = 30.0  # Of how fast chats end and prompts are read. A backlog of this length is logged.
+FRESH_S = 3.0  # No chat is refused for a slow spell that is much longer ago.
 LEAST_SAMPLES, MOST_SAMPLES = 32, 1024  # That an estimate rests on.
 FADING = 0.95  # What is left of a running mean after each batch, or each review.
 PAUSE_DECODES = 4  # A freeze holds up every chat at once, so no median hides it. It counts as only so many.

@@ -44,7 +44,7 @@ class Start(Message):
     digest: bytes  # The logits digest after `reply`.
     mirror: str | None  # The engine that should hold a copy, to take over if this one dies.
     options: bytes = b""  # The sampler's other settings, which only it reads.
-    timeout_s: float = math.inf  # Refuse if it could not start within this. Infinite once it is accepted.
+    timeout_s: float = math.inf  # Until its deadline. Infinite if it must not be refused.
     waited_s: float = 0.0  # In the queue of an engine that was lost.
     tenant: str = ""  # Accounts of one tenant take their turns in the queue as one.
     may_go_on: bool = False  # The reply's own limit is higher than `max_tokens`, which is all that fits.
@@ -132,6 +132,7 @@ class Load(Message):
     of_idle: float = 0.0  # What its replies, if any, take at a layer, over what they would on an idle fleet.
     is_starved: bool = False  # Its machine keeps it from running for much of the time.
     replies_per_s: float = 0.0  # Their passes.
+    life: int = 0  # Drawn when the engine starts. So one that was only silent can be told from one that died.
 
 
 class Changes(Message):

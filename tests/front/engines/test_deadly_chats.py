@@ -38,6 +38,17 @@ async def test_so_does_one_that_kills_them_before_they_answer(rig: Rig):
     assert (status, body["error"]["code"]) == (422, "engines_lost")
 
 
+async def test_a_chat_is_not_blamed_for_engines_that_were_only_silent(rig: Rig):
+    rig.script(automatic=False, load={"life": 7})
+    for engine in rig.engines:
+        engine.report()
+    asked = asyncio.create_task(rig.ask(chat()))
+    for _ in range(3):
+        await restart(await rig.next_stream())
+    (await rig.next_stream()).send()
+    assert (await asked)[0] == 200
+
+
 async def test_a_chat_that_meets_two_losses_in_a_row_sits_out_and_finishes(rig: Rig):
     rig.script(automatic=False)
     asked, clock = asyncio.create_task(rig.ask(chat())), asyncio.get_running_loop().time

@@ -34,8 +34,11 @@ class Pages:
 
     def context(self, version: Version) -> int:
         """The most tokens that a chat can have, with the engine to itself."""
+        return min(self.room_tokens(version), version.shape.context)
+
+    def room_tokens(self, version: Version) -> int:
         pages = self.budget_bytes // _new_page_bytes(version)
-        return min(min(pages, version.trunk.most_pages or pages) * PAGE_TOKENS, version.shape.context)
+        return min(pages, version.trunk.most_pages or pages) * PAGE_TOKENS
 
     def reuse(self, sequence: Sequence, now: float) -> None:
         """Gives an idle sequence the longest prefix that is known."""

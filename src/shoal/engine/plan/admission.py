@@ -7,6 +7,7 @@ and is preempted when another chat needs its memory.
 
 import heapq
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 from shoal.engine.chat import Chat, Kind, Status, Turn
@@ -15,6 +16,7 @@ from shoal.engine.kv.pages import Pages
 from shoal.engine.kv.prefixes import Awaited
 from shoal.engine.kv.sequence import pages_for
 from shoal.engine.plan.budget import Budget
+from shoal.engine.plan.deadlines import Deadlines, Outlook
 from shoal.engine.plan.headroom import Headroom
 from shoal.engine.plan.passes import Passes
 from shoal.engine.plan.waiting_queue import WaitingQueue
@@ -29,8 +31,16 @@ class Queues(NamedTuple):
 
 
 class Admission:
-    def __init__(self, rules: Rules, pages: Pages, passes: Passes, budget: Budget) -> None:
-        self.headroom, self.first_starts = Headroom(rules), FirstStarts()
+    def __init__(
+        self,
+        rules: Rules,
+        pages: Pages,
+        passes: Passes,
+        budget: Budget,
+        on_too_late: Callable[[Chat, float, float], None],
+    ) -> None:
+        self.headroom, self.deadlines, self.first_starts = Headroom(rules), Deadlines(rules), FirstStarts()
+        self._on_too_late = on_too_late
         self.due_at = math.inf  # When `admit` may be able to do more.
         self.lacks_memory = False  # At the last review.
         self.waiting: dict[Chat, float] = {}  # With when each was last told.
@@ -80,16 +90,21 @@ class Admission:
 
     def refusal_s(self, chat: Chat, now: float) -> float | None:
         """If the chat must be refused, when to try again."""
-        timeout_s = chat.request.timeout_s
-        if timeout_s == math.inf or chat.is_under_way:
+        if chat.ends_at == math.inf or chat.is_under_way:
             return None
-        if self.room < 1:
+        is_new = not chat.request.waited_s  # Otherwise another engine has taken it before.
+        if is_new and self.room < 1:
             return self.headroom.wait_s(self.room)
         chat.turn = self._turn(chat, now)
-        queue = self._queue(chat)
-        wait_s = self._time_s(queue, queue.tokens_ahead(chat.turn.due))
-        excess_s = wait_s - max(min(timeout_s, self._rules.longest_wait_s), 0)
-        return excess_s if excess_s > 0 else None
+        queue, awaited = self._queue(chat), self._pages.prefixes.awaited(chat.sequence)
+        ahead = queue.tokens_ahead(chat.turn.due)
+        wait_s = self._time_s(queue, ahead) if queue.is_held else self._least_time_s(queue, ahead)
+        own_tokens = chat.sequence.known - awaited.end if awaited else queue.unshared_tokens(chat)
+        outlook = self._outlook(chat, wait_s, own_tokens, self.running + self.starting)
+        excess_s = self.deadlines.excess_s(chat, outlook, self._rules.booked_slack, now)
+        if is_new:
+            excess_s = max(excess_s, wait_s - self._rules.longest_wait_s)
+        return self._retry_after_s(excess_s, outlook) if excess_s > 0 else None
 
     def enter(self, chat: Chat, now: float) -> None:
         """Lets it in, or gives it a place. Either way its listeners are told."""
@@ -101,7 +116,7 @@ class Admission:
         self.waiting[chat] = now
         self._join(chat, now)
         self.admit(now)
-        if chat.status is not Status.RUNNING:
+        if chat in self.waiting:
             self._tell(chat, self.wait_s(chat), now)
 
     def leave(self, chat: Chat, now: float) -> None:
@@ -121,6 +136,7 @@ class Admission:
             else:
                 self._running.remove(chat)
                 self.headroom.on_end()
+                self.deadlines.on_end(chat, now)
         self._try_again()
 
     def wait_s(self, chat: Chat) -> float:
@@ -143,6 +159,10 @@ class Admission:
             for queue in self._every_queue()
             if queue.flying and queue.flying.keys() <= missing.keys()
         }
+        for version, queues in self._queues.items():
+            for queue in queues:
+                if queue in by_queue or version in self._stalled:
+                    queue.pace.on_slice_missing()
         return {
             chat: by_queue.get(self._queue(chat)) or self._stalled.get(chat.version.id, "")
             for chat in self.waiting
@@ -219,6 +239,8 @@ class Admission:
             if opens_at > now and queue.flying_tokens >= least_tokens and not is_owed:
                 self.due_at = min(self.due_at, opens_at)
                 return True
+            if not is_owed and self._passes.ready.is_backed_up(queue.kind):
+                break
             if not (chat := self._next_to_prefill(queue, now)):
                 break
             fed = self._passes.read(chat, is_owed)
@@ -242,7 +264,10 @@ class Admission:
         ):
             chat = queue.waiting[0]
             short, long, batch = self._queues[chat.version.id]
-            if queue is batch and any(other.lacks_memory for other in self._chats_queues()):
+            is_due = self._is_due_line(chat)
+            if queue is batch and not is_due and any(other.lacks_memory for other in self._chats_queues()):
+                break
+            if queue is not batch and not chat.is_under_way and self._does_a_due_line_lack_memory():
                 break
             if self.running + 1 > self.headroom.most_chats and not (
                 chat.is_under_way or self._is_owed(queue)
@@ -262,7 +287,9 @@ class Admission:
                 queue.leave(chat)
                 self._join(chat, now)
                 self._fill(long, now)
-            elif not self._is_another_versions_turn(chat) and self._let_in(chat, now):
+            elif (retry_after_s := self._late_refusal_s(chat, now)) is not None:
+                self._on_too_late(chat, retry_after_s, now)
+            elif (is_due or not self._is_another_versions_turn(chat)) and self._let_in(chat, now):
                 queue.leave(chat)
                 del self.waiting[chat]
                 queue.passed_tokens = 0
@@ -274,6 +301,27 @@ class Admission:
             else:
                 queue.lacks_memory, chat.status = True, Status.NEEDS_MEMORY
         return first if first and can_prefill(first) else None
+
+    def _late_refusal_s(self, chat: Chat, now: float) -> float | None:
+        """At its turn. Others may have passed it, or the fleet may have slowed."""
+        if chat.ends_at == math.inf or chat.has_started or chat.is_under_way:
+            return None
+        outlook = self._outlook(chat, 0.0, chat.uncomputed_tokens, self.running)
+        excess_s = self.deadlines.excess_s(chat, outlook, 1.0, now)
+        return self._retry_after_s(excess_s, outlook) if excess_s > 0 else None
+
+    def _outlook(self, chat: Chat, wait_s: float, own_tokens: int, chats: int) -> Outlook:
+        queue, headroom, fleet = self._queue(chat), self.headroom, self._budget.fleet
+        wait_s += self._least_time_s(queue, queue.flying_tokens)
+        prompt_s = self._least_time_s(queue, own_tokens) + fleet.layers * fleet.row_s
+        is_full = self._budget.is_full or headroom.gap_s > self._rules.full_slowdown * headroom.idle_gap_s
+        if is_full and self.running > self._rules.few_chats:
+            return Outlook(wait_s, prompt_s, headroom.gap_with_s(chats + 1), headroom.idle_gap_s)
+        return Outlook(wait_s, prompt_s)
+
+    def _retry_after_s(self, excess_s: float, outlook: Outlook) -> float:
+        """Prompts ahead of it pass in their time, and slow replies are quicker once some have ended."""
+        return min(excess_s, max(outlook.wait_s, self.headroom.wait_s(0)))
 
     def _reuse(self, chat: Chat, now: float) -> None:
         """Scores that others have made are passed on as they come, or all would leave in one turn."""
@@ -304,6 +352,20 @@ class Admission:
         is_passed = queue.passed_tokens * self._rules.long_share > self._tokens_to_promise(first)
         return is_passed or first.is_under_way
 
+    def _is_due_line(self, chat: Chat) -> bool:
+        """Batch work is owed all that it can be, and has no line to spend it on."""
+        is_owed = self._budget.owed_batch_tokens >= self._rules.chunk_tokens
+        return is_owed and not self._batch and chat.request.is_batch and self._is_small(chat)
+
+    def _does_a_due_line_lack_memory(self) -> bool:
+        return any(
+            batch.first_needs_memory and self._is_due_line(batch.waiting[0])
+            for _, _, batch in self._queues.values()
+        )
+
+    def _is_small(self, line: Chat) -> bool:
+        return line.most_tokens <= self._rules.batch_line_share * self._pages.room_tokens(line.version)
+
     def _must_yield(self, long: WaitingQueue, short: WaitingQueue) -> bool:
         """The same the other way round. A chat with few new tokens may need the most memory of all."""
         if not short.first_needs_memory:
@@ -318,9 +380,9 @@ class Admission:
         if not (may_evict or self._pages.can_spare(sequence, tokens, now)):
             return False
         while not self._pages.run(sequence, tokens):
-            if is_batch or not self._preempt():
+            if is_batch or self._is_last_line_kept(chat) or not self._preempt():
                 return False
-        chat.status = Status.RUNNING
+        chat.status, chat.has_started = Status.RUNNING, True
         if is_batch:
             self._batch[chat] = None
         else:
@@ -332,6 +394,11 @@ class Admission:
         self._passes.begin(chat, now)
         self._queue(chat).recount(chat)
         return True
+
+    def _is_last_line_kept(self, chat: Chat) -> bool:
+        """From a new chat, while others run whose ends will make room for that."""
+        is_last = len(self._batch) == 1 and self._is_small(next(iter(self._batch)))
+        return is_last and bool(self._running) and not chat.is_under_way
 
     def _preempt(self) -> bool:
         """The newest batch work waits again. Its checked tokens stay, and its KV if there is room."""
@@ -396,8 +463,14 @@ class Admission:
         return min(chat.most_tokens, chat.sequence.known + self._rules.promised_tokens)
 
     def _time_s(self, queue: WaitingQueue, tokens: int) -> float:
-        tokens_per_s = self._budget.fleet.tokens_per_s
-        return tokens * max(queue.token_s, 1 / tokens_per_s if tokens_per_s else 0.0)
+        return tokens * max(queue.pace.token_s, self._fleets_token_s)
+
+    def _least_time_s(self, queue: WaitingQueue, tokens: int) -> float:
+        return tokens * max(queue.pace.least_token_s, self._fleets_token_s)
+
+    @property
+    def _fleets_token_s(self) -> float:
+        return 1 / (self._budget.fleet.tokens_per_s or math.inf)
 
     def _memory_waits_s(self, queue: WaitingQueue) -> list[float]:
         """For each place in it. While memory is short, a chat is taken to start as another ends."""

@@ -45,6 +45,7 @@ class Chats:
     def start(self, link: Link, request: Start, now: float) -> None:
         listener = Recipient(link, request.stream)
         if chat := self.by_key.get(request.key):
+            chat.ends_at = max(chat.ends_at, now + request.timeout_s)
             self._join(chat, listener, request)
             return
         version = self.versions.get(request.version)
@@ -206,6 +207,11 @@ class Chats:
         chat.say(lambda stream: Failed(stream, "grammar", 0.0, *cause))
         self._end(chat, now)
 
+    def on_too_late(self, chat: Chat, retry_after_s: float, now: float) -> None:
+        self._refusals += 1
+        chat.say(lambda stream: Failed(stream, "busy", retry_after_s))
+        self._end(chat, now)
+
     def on_late_drafts(self) -> None:
         self._wake()
 
@@ -223,7 +229,7 @@ class Chats:
         picks += [Pick(token, request.digest) for token in request.reply[-1:]]
         sequence.token_buffer.restore(picks, 0)
         self.pages.reuse(sequence, now)
-        return Chat(request, sequence)
+        return Chat(request, sequence, now)
 
     def _join(self, chat: Chat, listener: Recipient, request: Start) -> None:
         self._listen(chat, listener, request)

@@ -14,12 +14,13 @@ class DecodeTimes(NamedTuple):
     burst: float  # The tokens that each yields.
     lucky_row_s: float  # The quickest trip to the experts and back.
     batch_s: float  # The trunk's time at a layer.
+    checked_gap_s: float = 0.0  # Between the checks of a reply's tokens.
 
 
 class Headroom:
     def __init__(self, rules: Rules) -> None:
         self.most_chats = math.inf
-        self.gap_s = self.idle_decode_s = 0.0
+        self.gap_s = self.idle_gap_s = self.idle_decode_s = 0.0
         self.of_idle = 1.0  # A decode, over an idle fleet's. A few chats are not taken to crowd any.
         self.is_overloaded = False  # There has been no room for too long to call it a hiccup.
         self._rules = rules
@@ -38,7 +39,9 @@ class Headroom:
         rules, decode_s = self._rules, decodes.median_s
         self._ends *= math.exp(-elapsed_s / REMEMBERED_S)
         if not decode_s:
-            self._mean_chats = chats
+            self._mean_chats, self._crowded_s = chats, 0.0
+            self.most_chats, self.of_idle, self.is_overloaded = math.inf, 1.0, False
+            self.gap_s = self.idle_gap_s
             return
         self._mean_chats += (chats - self._mean_chats) * min(elapsed_s / (4 * decode_s), 1)
         # Dispatchers know nothing of the trunk's time, nor of the way to them.
@@ -50,7 +53,8 @@ class Headroom:
         self.idle_decode_s = idle_gap_s = max(gauge.layers * gauge.row_s, min(self._quickest_s, lucky_s))
         self.of_idle = decode_s / idle_gap_s if chats > rules.few_chats and idle_gap_s else 1.0
         wrecked_s = max(rules.most_idle_gaps * idle_gap_s, rules.readable_gap_s)
-        self.gap_s = gap_s = decode_s / decodes.burst
+        self.idle_gap_s = idle_gap_s / decodes.burst
+        self.gap_s = gap_s = max(decode_s / decodes.burst, decodes.checked_gap_s)
         if gap_s < wrecked_s / 2:
             self.most_chats = math.inf
         else:
@@ -59,6 +63,10 @@ class Headroom:
         self._crowded_s += elapsed_s if chats + starting + 1 > self.most_chats else -elapsed_s / 2
         self._crowded_s = min(max(self._crowded_s, 0.0), 2 * hiccup_s)
         self.is_overloaded = self._crowded_s > hiccup_s
+
+    def gap_with_s(self, chats: int) -> float:
+        """On a full fleet."""
+        return self.gap_s * chats / max(self._mean_chats, self._rules.few_chats)
 
     def on_end(self) -> None:
         self._ends += 1

@@ -32,6 +32,9 @@ class Events(Protocol):
 
     def on_grammar_failed(self, chat: Chat, now: float) -> None: ...
 
+    def on_too_late(self, chat: Chat, retry_after_s: float, now: float) -> None:
+        """Its turn has come, but it could no longer end by its deadline."""
+
     def on_late_drafts(self) -> None:
         """There is work to plan, though no message has come."""
 
@@ -146,7 +149,7 @@ class Passes:
         token_buffer = chat.token_buffer
         if not chat.feed_until <= chat.fed < token_buffer.sampled or chat.sampled_all:
             return
-        if token_buffer.sampled - token_buffer.checked >= self._rules.most_unchecked_tokens and chat.passes:
+        if chat.passes and self._cadence.is_far_ahead(chat, now):
             return
         if not self._pages.promise(chat.sequence, token_buffer.sampled):
             if not chat.passes:
@@ -261,9 +264,11 @@ class Passes:
             if passes[0].failed:
                 self._events.on_grammar_failed(chat, now)
                 return
-            end = passes.popleft().end
-            sequence.settled = max(sequence.settled, end)
-            token_buffer.checked = max(token_buffer.checked, end + 1)
+            pass_ = passes.popleft()
+            sequence.settled = max(sequence.settled, pass_.end)
+            token_buffer.checked = max(token_buffer.checked, pass_.end + 1)
+            if pass_.is_reply:
+                self._cadence.add_lap(pass_, now)
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.feed_until:
             self.moved.add(chat)

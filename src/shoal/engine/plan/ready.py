@@ -3,11 +3,12 @@
 import heapq
 import itertools
 import math
+from collections import defaultdict
 
-from shoal.engine.chat import Pass, Turn
+from shoal.engine.chat import Kind, Pass, Turn
 from shoal.engine.rules import FADING, TIMER_S, Rules
 from shoal.engine.run.batch import Batch, write_orders
-from shoal.model.trunk.shares import Shares
+from shoal.model.trunk.shares import SHORT, Shares
 
 
 class Cost:
@@ -33,17 +34,21 @@ class Ready:
     def __init__(self, rules: Rules) -> None:
         self.replies: list[Pass] = []
         self.prompts: dict[int, list[tuple[Turn, int, int, Pass]]] = {}  # Heaps by urgency. None is empty.
-        self._shares = Shares()
+        self._shares, self._weights = Shares(), defaultdict[int, float](float)  # Those of each heap.
         # Until another process has worked out their grammar, slots are free, or an abandoned order is back.
         self.parked: list[Pass] = []
         self._look_at = 0.0
         self._serial = itertools.count()
         self.costs = {True: Cost(), False: Cost()}  # By urgency.
-        self._budget_s = rules.prefill_budget_s
+        self._budget_s, self._backlog_s = rules.prefill_budget_s, rules.trunk_backlog_s
 
     def trunk_share(self, row_s: float) -> float:
         """What the trunk takes for a lone row, whose weight is three, over what idle devices do."""
         return 3 * self.costs[True].unit_s / row_s if row_s else 0.0
+
+    def is_backed_up(self, kind: Kind) -> bool:
+        """Then more prompts would only wait here, where no account that comes later can pass them."""
+        return self._backlog_s < self._weights[SHORT + kind] * self.costs[False].unit_s < math.inf
 
     def add(self, pass_: Pass) -> None:
         if (
@@ -59,6 +64,7 @@ class Ready:
             turn = Turn() if pass_.is_owed else pass_.chat.turn
             heap = self.prompts.setdefault(pass_.urgency, [])
             heapq.heappush(heap, (turn, pass_.start, next(self._serial), pass_))
+            self._weights[pass_.urgency] += pass_.weight
 
     def look_at_parked(self, now: float) -> float:
         """Returns when to look again."""
@@ -89,8 +95,9 @@ class Ready:
                 passes.append(pass_)
                 self._shares.on_served(urgency, pass_.weight, self.prompts)
             heapq.heappop(heap)
+            self._weights[urgency] -= pass_.weight
             if not heap:
-                del self.prompts[urgency]
+                del self.prompts[urgency], self._weights[urgency]
         return self._batch(False, passes) if passes else None
 
     def _batch(self, is_urgent: bool, passes: list[Pass]) -> Batch:

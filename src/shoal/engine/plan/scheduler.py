@@ -40,12 +40,12 @@ class Scheduler:
         chats: Collection[Chat],
         events: Events,
     ) -> None:
-        self._chats = chats
+        self._rules, self._chats = rules, chats
         self.budget = Budget(rules)
         self.cadence = Cadence(rules)
         self.drafting = Drafting(rules, drafter, chats)
         self.passes = Passes(rules, routes, pages, self.cadence, self.drafting, events)
-        self.admission = Admission(rules, pages, self.passes, self.budget)
+        self.admission = Admission(rules, pages, self.passes, self.budget, events.on_too_late)
         self.ready, self.bundles = self.passes.ready, self.passes.bundles
         self.update = self.passes.commit
 
@@ -67,11 +67,15 @@ class Scheduler:
         cadence, admission, bundles = self.cadence, self.admission, self.bundles
         cadence.review(now)
         batch_s = self.ready.costs[True].batch_s
-        decodes = DecodeTimes(cadence.decode_s, cadence.mean_burst, bundles.quickest_s, batch_s)
+        replies = sum(chat.is_under_way for chat in self._chats)
+        # Many replies that all stand still are no sign that there is room again.
+        decode_s, checked_gap_s = cadence.latest(replies <= self._rules.few_chats, now)
+        cadence.limit_unchecked(checked_gap_s, gauge.unit_s)
+        decodes = DecodeTimes(decode_s, cadence.mean_burst, bundles.quickest_s, batch_s, checked_gap_s)
         admission.headroom.review(gauge, decodes, admission.running, admission.starting, elapsed_s)
         usage = Usage(
             chats=len(self._chats),
-            replies=sum(chat.is_under_way for chat in self._chats),
+            replies=replies,
             reply_bundles=bundles.reply_bundles,
             reply_bundles_s=bundles.away_s + bundles.inside_s,
             idle_decode_s=admission.headroom.idle_decode_s,
@@ -90,4 +94,5 @@ class Scheduler:
             gauge.load,
         )
         self.drafting.review(seen)
+        admission.deadlines.review(cadence.checked_tokens, elapsed_s)
         admission.review(elapsed_s, now)

@@ -16,7 +16,7 @@ from operator import attrgetter
 
 from shoal.engine.chat import Chat, Kind, Status
 from shoal.engine.kv.sequence import pages_for
-from shoal.engine.rules import REMEMBERED_S
+from shoal.engine.plan.reading_pace import ReadingPace
 from shoal.model.trunk.forward import PAGE_TOKENS
 from shoal.wire.chat_messages import Start
 
@@ -57,15 +57,12 @@ class WaitingQueue:
         self._readers: dict[tuple[str, bytes], Chat] = {}  # The first that waits with each page.
         self._clock = Clock()  # Of tenants, and of accounts that are in none.
         self._tenant_clocks = defaultdict[str, Clock](Clock)  # Of each tenant's owners.
-        self._fed_tokens = 0.0
-        self._busy_s = 0.0
-        self._stood_s = 0.0  # With work to feed, and none fed.
-        self._has_fed = False  # Since the last review.
+        self.pace = ReadingPace()
 
     @property
-    def token_s(self) -> float:
-        """How long the queue has lately taken for each token."""
-        return self._busy_s / (self._fed_tokens + 1)
+    def is_held(self) -> bool:
+        """Its chats wait for memory or for room, and not for other prompts."""
+        return self.first_needs_memory or (bool(self.waiting) and not self.flying and not self.unfed)
 
     @property
     def first_needs_memory(self) -> bool:
@@ -108,6 +105,11 @@ class WaitingQueue:
                 shared_tokens += PAGE_TOKENS
         self.own_tokens[chat] = chat.new_tokens - shared_tokens
 
+    def unshared_tokens(self, chat: Chat) -> int:
+        """Of one that has yet to join."""
+        pages = _whole_pages(chat, pages_for(chat.sequence.settled))
+        return chat.uncomputed_tokens - PAGE_TOKENS * sum(page in self._readers for page in pages)
+
     def leave(self, chat: Chat) -> None:
         del self.waiting[self.place(chat)], self.own_tokens[chat]
         for page in _whole_pages(chat):
@@ -132,6 +134,8 @@ class WaitingQueue:
         """A chat that it has let in has been fed, has settled, has been cut back, or has stopped."""
         is_prefilling = chat.status is Status.RUNNING and chat.sequence.settled < chat.feed_until
         flying = min(chat.fed, chat.feed_until) - chat.sequence.settled if is_prefilling else 0
+        if chat.status is Status.RUNNING and flying < self.flying.get(chat, 0):
+            self.pace.on_settled()
         self.flying_tokens += flying - self.flying.pop(chat, 0)
         if flying:
             self.flying[chat] = flying
@@ -142,8 +146,7 @@ class WaitingQueue:
             self.unfed.remove(chat)
 
     def on_fed(self, chat: Chat, tokens: int) -> None:
-        self._fed_tokens += tokens
-        self._has_fed = True
+        self.pace.on_fed(tokens)
         unfed_tokens = max(chat.feed_until - chat.fed, 0)
         self._clock.tokens = max(self._clock.tokens, chat.turn.due - unfed_tokens)
         if clock := self._tenant_clocks.get(chat.request.tenant):
@@ -152,19 +155,8 @@ class WaitingQueue:
 
     def review(self, elapsed_s: float, window_tokens: float) -> None:
         """A queue that uses half of its window could read twice as fast, so it counts as half busy."""
-        has_work = bool(self.waiting or self.unfed)
-        if has_work and not self._has_fed:
-            # A wait for memory or for a holder says nothing of the pace until it is over.
-            self._stood_s = min(self._stood_s + elapsed_s, REMEMBERED_S)
-        else:
-            stood_s = self._stood_s * self._has_fed
-            left = math.exp(-(elapsed_s + stood_s) / REMEMBERED_S)
-            busy = 1.0 if has_work else min(self.flying_tokens / (window_tokens + 1), 1.0)
-            self._fed_tokens *= left
-            self._busy_s = (
-                left * self._busy_s + busy * elapsed_s + REMEMBERED_S * -math.expm1(-stood_s / REMEMBERED_S)
-            )
-            self._stood_s, self._has_fed = 0.0, False
+        busy = 1.0 if self.waiting or self.unfed else min(self.flying_tokens / (window_tokens + 1), 1.0)
+        self.pace.review(busy, self.is_held, elapsed_s)
         # No account is charged for chats that have left. An owner is, or it could delay the others for free.
         self._clock.last_dues = {
             chat.request.in_queue_as: chat.turn.due for chat in self.unfed + self.waiting

@@ -95,11 +95,14 @@ class RemoteChat:
         self._least_tokens = least_tokens  # Of the reply, that an engine must have room for.
         self._digest, self._digested = progress.digest, len(self.tokens)  # It can go on only from there.
         self._last_digest = progress.digest  # The same, but also after its last token.
+        self._ends_s = self.heard_s + start.timeout_s
         self._taken_s: float | None = None  # When an engine first took it.
         self._stream: _Stream | None = None  # None while it is unplaced, and once it has ended.
         self._failure: Exception | None = None  # Only once it has ended.
         self._changed: asyncio.Future[None] | None = None
         self._losses, self._has_started = Losses(), False
+        self._lost: tuple[RemoteEngine, int] | None = None  # Its last lost engine, with that one's life.
+        self._was_only_silent = False  # That engine was.
         for token in self.tokens:
             transcript.push(token, b"")
         self._end_if_complete()
@@ -160,14 +163,16 @@ class RemoteChat:
         if start.version in engine.contexts:
             start.max_tokens = min(start.max_tokens, engine.contexts[start.version] - len(start.prompt))
         start.may_go_on = start.max_tokens < self.transcript.most_tokens
+        start.timeout_s = math.inf if self._has_started else self._ends_s - now_s
         if self._taken_s is not None:
-            start.timeout_s, start.waited_s = math.inf, now_s - self._taken_s
+            start.waited_s = now_s - self._taken_s
         if self._can_resume:
             start.reply, start.digest, start.mirror = self.tokens[: self._digested], self._digest, mirror
         start.repeats = self.tokens[len(start.reply) :]
         self._stream = _Stream(engine, start.stream, start.max_tokens, len(start.repeats))
         self.status, self.placement.copies = Status.SENT, [engine.name, start.mirror]
         self._losses.on_moved(now_s)
+        self._was_only_silent = self._lost is not None and self._lost[0].has_outlived(self._lost[1])
         self._around.search.note_sent(self._sought, engine.name)
         engine.start(start, wish.new_tokens(engine), self)
 
@@ -278,8 +283,9 @@ class RemoteChat:
             self._on_progress(now_s)
             self._losses.on_repeat(self._size - self._stream.repeats + len(unread), now_s)
         self._losses.on_lost(now_s, is_idle=self.waiting_for is not None or self.expected_wait_s is not None)
+        self._lost = self._stream.engine, self._stream.engine.load.life
         self.move_on()
-        if self._losses.is_proven:
+        if self._losses.is_proven and not self._was_only_silent:
             self.fail(errors.engines_lost())
         elif self._losses.are_too_many:
             self.fail(errors.unavailable("engine after engine was lost before the reply got further"))

@@ -75,6 +75,10 @@ class RemoteEngine(EngineLoad):
     def fits(self, version: str, tokens: int) -> bool:
         return tokens <= self.contexts.get(version, math.inf)
 
+    def has_outlived(self, life: int) -> bool:
+        """Whether the process that reported this is heard again."""
+        return self.up and self.load.life == life != 0
+
     def review(self, fewest_lacking: float, serving: str | None, now_s: float) -> None:
         lacking = self.load.lacking_layers if self.up else 0
         is_unreached = self.up and serving in self.load.unreached

@@ -1,0 +1,135 @@
+"""Past its limits an engine refuses early, keeps its pace, and recovers at once."""
+
+from itertools import pairwise
+
+import pytest
+
+from shoal.engine.rules import TICK_S
+from shoal.wire.row_messages import Rows
+from tests.engine.fleet import TURN_S, Fleet
+from tests.engine.test_admission import LONG, ask, narrow_fleet, run_out
+from tests.promises.toys import Reply
+
+
+class FullUplinks(Fleet):
+    """Sums are quick and go first. Checks get what those leave, in their order."""
+
+    def __init__(self):
+        super().__init__()
+        self._free = 0.0
+
+    def turn(self):
+        self.now += TURN_S
+        self._turns += 1
+        self._free = min(self._free + 0.7, 2)
+        sums = [bundle for bundle, owed in self.owed.items() if isinstance(owed, Rows)]
+        checks = [bundle for bundle, owed in self.owed.items() if not isinstance(owed, Rows)]
+        for bundle, cost in [(each, 0.1) for each in sums] + [(each, 1.0) for each in checks[:2]]:
+            if self._free > 0 and bundle in self.owed:
+                self._free -= cost
+                self._answer(bundle, self.owed.pop(bundle))
+        self._compute()
+        if self._turns % round(TICK_S / TURN_S) == 0:
+            self.tick()
+
+
+def offer(fleet, per_s, seconds, timeout_s, make):
+    """Each is stopped at its deadline, as by its front."""
+    replies, stopped = [], 0
+    for _ in range(round(per_s * seconds)):
+        replies.append(make())
+        replies[-1].ends_at = fleet.now + timeout_s
+        fleet.run(1 / per_s)
+        while replies[stopped].ends_at <= fleet.now:
+            replies[stopped].stop_on(fleet.engine, fleet.now)
+            stopped += 1
+    return replies[:stopped]
+
+
+def test_chats_are_refused_when_checks_are_the_limit_and_no_reply_stands_still():
+    fleet, replies = FullUplinks(), []
+    for _ in range(160):
+        replies.append(ask(fleet, 1, max_tokens=900))
+        fleet.run(0.25)
+    assert sum(reply.failure == "busy" for reply in replies[-40:]) > 30
+    begun = [reply for reply in replies if reply.heard_at]
+    assert max(later - at for reply in begun for at, later in pairwise([*reply.heard_at, fleet.now])) < 10
+    assert len(fleet.owed) < 1000
+
+
+@pytest.mark.parametrize("accounts", [1, 5])
+def test_four_times_the_prompts_that_it_can_read_leave_it_its_rate_of_finished_ones(accounts):
+    fleet = narrow_fleet()
+    fleet.rows_a_turn, fleet.health["rows_per_s"] = 8, 500.0
+    run_out(fleet, [ask(fleet, 90) for _ in range(20)])
+    best_per_s = 20 / fleet.now
+
+    def prompt():
+        return ask(fleet, 90, 2.0, account=str(fleet.rng.randrange(accounts)))
+
+    replies = offer(fleet, 25, 12, 2.0, prompt)[-150:]
+    assert sum(reply.done for reply in replies) / 6 > 0.8 * best_per_s
+    assert sum(reply.failure == "busy" for reply in replies) > 0.9 * sum(not reply.done for reply in replies)
+
+
+def test_replies_are_not_let_in_until_all_miss_their_deadlines():
+    fleet = Fleet()
+    fleet.rows_a_turn = 4
+    fleet.finish(ask(fleet, 1, max_tokens=40))
+    replies = offer(fleet, 20, 24, 6.0, lambda: ask(fleet, 1, 6.0, max_tokens=40))[-160:]
+    assert sum(reply.done for reply in replies) > 0.7 * sum(not reply.failure for reply in replies) > 15
+
+
+def test_a_deadline_that_an_idle_fleet_would_miss_too_is_not_blamed_on_the_load():
+    fleet = narrow_fleet()
+    assert fleet.finish(ask(fleet, LONG, 0.01)).failure is None
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_a_chat_that_others_have_passed_is_refused_at_its_turn_unless_a_retry_has_more_time(is_retried):
+    fleet = narrow_fleet()
+    first = [ask(fleet, LONG) for _ in range(3)]
+    late = ask(fleet, LONG, 3.0)
+    others = [ask(fleet, LONG, account=str(number)) for number in range(12)]
+    assert late.waits_s and not late.failure
+    if is_retried:
+        fleet.start(Reply(late.prompt, 1))
+    run_out(fleet, first + others)
+    fleet.run(1)
+    assert (late.done, late.failure) == ((True, None) if is_retried else (False, "busy"))
+    assert fleet.metric("work_tokens_total") == (15 + is_retried) * LONG
+
+
+def test_a_slow_spell_is_forgotten_though_no_later_request_has_a_reply_to_time():
+    fleet = Fleet()
+    fleet.finish(ask(fleet, 1, max_tokens=40))
+    replies = [ask(fleet, 1, max_tokens=25) for _ in range(4)]
+    while not all(reply.done for reply in replies):
+        fleet.pass_time(0.2)
+        fleet.turn()
+    assert fleet.metric("stride_seconds") > 0.5
+    fleet.run(10)
+    replies = []
+    for _ in range(1000):
+        replies += [ask(fleet, 2) for _ in range(32 - sum(not (r.done or r.failure) for r in replies[-200:]))]
+        fleet.turn()
+        assert fleet.metric("refusals_total") == 0 and fleet.engine.load().room > 32
+        if len(replies) > 300:
+            return
+
+
+@pytest.mark.parametrize("rest_s", [0, 10])
+def test_an_outage_does_not_count_as_a_slow_pace_of_reading(rest_s):
+    fleet = narrow_fleet()
+    fleet.silent = {0}
+    waiting = ask(fleet, LONG)
+    fleet.turn()
+
+    fleet.run(30)
+    fleet.silent = set()
+    fleet.owed |= {rows.bundle: rows for rows in fleet.asked}
+    fleet.finish(waiting)
+    fleet.run(rest_s)
+    burst = [ask(fleet, LONG, 30.0) for _ in range(15)]
+    assert not any(reply.failure for reply in burst)
+    run_out(fleet, burst)
