@@ -61,15 +61,16 @@ def test_chats_are_refused_when_checks_are_the_limit_and_no_reply_stands_still()
 def test_four_times_the_prompts_that_it_can_read_leave_it_its_rate_of_finished_ones(accounts):
     fleet = narrow_fleet()
     fleet.rows_a_turn, fleet.health["rows_per_s"] = 8, 500.0
-    run_out(fleet, [ask(fleet, 90) for _ in range(20)])
-    best_per_s = 20 / fleet.now
+    run_out(fleet, [ask(fleet, LONG) for _ in range(8)])
+    best_per_s = 8 / fleet.now
 
     def prompt():
-        return ask(fleet, 90, 2.0, account=str(fleet.rng.randrange(accounts)))
+        return ask(fleet, LONG, 2.0, account=str(fleet.rng.randrange(accounts)))
 
-    replies = offer(fleet, 25, 12, 2.0, prompt)[-150:]
-    assert sum(reply.done for reply in replies) / 6 > 0.8 * best_per_s
-    assert sum(reply.failure == "busy" for reply in replies) > 0.9 * sum(not reply.done for reply in replies)
+    replies = offer(fleet, 6, 12, 2.0, prompt)[-36:]
+    in_time = [reply for reply in replies if reply.done and reply.heard_at[-1] <= reply.ends_at]
+    assert len(in_time) / 6 > 0.8 * best_per_s
+    assert sum(reply.failure == "busy" for reply in replies) > 0.9 * (len(replies) - len(in_time))
 
 
 def test_replies_are_not_let_in_until_all_miss_their_deadlines():
@@ -78,6 +79,21 @@ def test_replies_are_not_let_in_until_all_miss_their_deadlines():
     fleet.finish(ask(fleet, 1, max_tokens=40))
     replies = offer(fleet, 20, 24, 6.0, lambda: ask(fleet, 1, 6.0, max_tokens=40))[-160:]
     assert sum(reply.done for reply in replies) > 0.7 * sum(not reply.failure for reply in replies) > 15
+
+
+def test_one_accounts_backlog_on_a_full_fleet_gets_only_its_own_chats_refused():
+    fleet = Fleet()
+    fleet.rows_a_turn = 2
+    fleet.finish(ask(fleet, 1, max_tokens=50))
+    for _ in range(600):
+        ask(fleet, 1, max_tokens=12)
+        fleet.run(0.03)
+    for _ in range(300):
+        ask(fleet, 1, float("inf"), max_tokens=12)
+    fleet.run(10)
+    assert ask(fleet, 1).failure == "busy"
+    assert fleet.engine.load().room > 0
+    fleet.finish(ask(fleet, 1, account="bob"))
 
 
 def test_a_deadline_that_an_idle_fleet_would_miss_too_is_not_blamed_on_the_load():
@@ -109,13 +125,12 @@ def test_a_slow_spell_is_forgotten_though_no_later_request_has_a_reply_to_time()
         fleet.turn()
     assert fleet.metric("stride_seconds") > 0.5
     fleet.run(10)
-    replies = []
-    for _ in range(1000):
-        replies += [ask(fleet, 2) for _ in range(32 - sum(not (r.done or r.failure) for r in replies[-200:]))]
+    fleet.rows_a_turn, replies = 4, []
+    for _ in range(1500):
+        replies = [reply for reply in replies if not (reply.done or reply.failure)]
+        replies += [ask(fleet, 9) for _ in range(32 - len(replies))]
         fleet.turn()
-        assert fleet.metric("refusals_total") == 0 and fleet.engine.load().room > 32
-        if len(replies) > 300:
-            return
+    assert fleet.metric("refusals_total") == 0
 
 
 @pytest.mark.parametrize("rest_s", [0, 10])

@@ -61,9 +61,9 @@ def test_an_accounts_many_short_prompts_do_not_queue_at_the_trunk_ahead_of_anoth
 @pytest.mark.parametrize("max_tokens", [1, 20])
 def test_batch_work_goes_on_while_recent_conversations_fill_the_cache(max_tokens):
     fleet = Fleet(kv_bytes=pages_bytes(6))
-    for _ in range(8):
+    for _ in range(12):
         fleet.finish(ask(fleet, 40, max_tokens=max_tokens))
-    lines = submit_many(fleet, 3, 10, 3)
+    lines = submit_many(fleet, 3, 70, 3)
     while fleet.now < WARM_S / 2 and not all(line.done for line in lines):
         fleet.finish(ask(fleet, 40, max_tokens=max_tokens))
     for line in lines:

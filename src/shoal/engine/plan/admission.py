@@ -69,9 +69,13 @@ class Admission:
 
     @property
     def room(self) -> float:
-        """How many more chats it would not refuse."""
-        headroom = self.headroom
-        return headroom.most_chats - self.running - self.starting if headroom.is_overloaded else math.inf
+        """How many more chats it would not refuse. Accounts take turns, so each that waits counts once."""
+        if not self.headroom.is_overloaded:
+            return math.inf
+        waiting = {
+            chat.request.in_queue_as for queues in self._queues.values() for chat in queues.short.waiting
+        }
+        return self.headroom.room(self.running + len(waiting))
 
     @property
     def backlog_tokens(self) -> int:
@@ -93,9 +97,11 @@ class Admission:
         if chat.ends_at == math.inf or chat.is_under_way:
             return None
         is_new = not chat.request.waited_s  # Otherwise another engine has taken it before.
-        if is_new and self.room < 1:
-            return self.headroom.wait_s(self.room)
         chat.turn = self._turn(chat, now)
+        if is_new and self.headroom.is_overloaded:
+            before = sum(other.turn <= chat.turn for other in self._queue(chat).waiting)
+            if (room := min(self.headroom.room(self.running + before), self.room)) < 1:
+                return self.headroom.wait_s(room)
         queue, awaited = self._queue(chat), self._pages.prefixes.awaited(chat.sequence)
         ahead = queue.tokens_ahead(chat.turn.due)
         wait_s = self._time_s(queue, ahead) if queue.is_held else self._least_time_s(queue, ahead)

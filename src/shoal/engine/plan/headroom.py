@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from shoal.engine.remote.gauge import FleetUnits
-from shoal.engine.rules import REMEMBERED_S, USUAL_OVER_LUCKY, Rules
+from shoal.engine.rules import FRESH_S, REMEMBERED_S, USUAL_OVER_LUCKY, Rules
 
 
 class DecodeTimes(NamedTuple):
@@ -63,6 +63,10 @@ class Headroom:
         self._crowded_s += elapsed_s if chats + starting + 1 > self.most_chats else -elapsed_s / 2
         self._crowded_s = min(max(self._crowded_s, 0.0), 2 * hiccup_s)
         self.is_overloaded = self._crowded_s > hiccup_s
+
+    def room(self, chats: int) -> float:
+        """Beside so many, with that of those that should end in a moment."""
+        return self.most_chats - chats + self._ends * FRESH_S / REMEMBERED_S
 
     def gap_with_s(self, chats: int) -> float:
         """On a full fleet."""
