@@ -19,6 +19,7 @@ from shoal.cluster.bans import Bans
 from shoal.config import secrets
 from shoal.config.ports import bind
 from shoal.deploy.local import plan_coordinator
+from shoal.engine.rules import Rules
 from shoal.front.accounts.keys import ANONYMOUS
 from shoal.front.ids.records import request_key
 from shoal.front.ids.sealing import Seal, Sealing
@@ -65,6 +66,11 @@ TIMEOUT_S = 30
 
 def chat(text: str = "hello", **more: Any) -> dict[str, Any]:
     return {"model": "toy", "messages": [{"role": "user", "content": text}], "max_tokens": 6, **more}
+
+
+def longest_wait_s(start: Start) -> float:
+    is_new = not start.waited_s and start.timeout_s < math.inf
+    return min(start.timeout_s, Rules().longest_wait_s) if is_new else start.timeout_s
 
 
 async def until(holds: Callable[[], object]) -> None:
@@ -180,8 +186,8 @@ class ScriptedEngine:
             self.die()
         elif self.restarts_of_chats:
             self.restart()
-        elif self.busy_for_s and self.busy_for_s > message.timeout_s:
-            link.send(Failed(message.stream, "busy", self.busy_for_s - message.timeout_s))
+        elif self.busy_for_s and (excess_s := self.busy_for_s - longest_wait_s(message)) > 0:
+            link.send(Failed(message.stream, "busy", excess_s))
         elif self.refuses:
             link.send(Failed(message.stream, "full"))
         else:

@@ -1,7 +1,9 @@
 """Prompts of real length: what fits, the waiting queue, where they go, and what the status says."""
 
 import asyncio
+import math
 import threading
+import time
 from collections import Counter
 
 import pytest
@@ -187,12 +189,15 @@ async def test_the_terminal_chat_says_that_it_waits(rig: Rig):
 
 
 @pytest.mark.parametrize("stream", [False, True])
-@pytest.mark.parametrize(("headers", "retry_after"), [({}, "100"), ({"X_Deadline_Seconds": "60"}, "640")])
+@pytest.mark.parametrize(("headers", "retry_after"), [({}, 100), ({"X_Deadline_Seconds": "60"}, 641)])
 async def test_only_what_could_not_start_in_time_is_refused(rig: Rig, stream, headers, retry_after):
     rig.script(busy_for_s=900)
     rig.engines[1].busy_for_s = 700
+    asked_s = time.monotonic()
     async with await rig.post(chat(stream=stream), "id", **headers) as response:
-        assert (response.status, response.headers["Retry-After"]) == (429, retry_after)
+        spent_s = math.ceil(time.monotonic() - asked_s) if headers else 0  # Of its deadline.
+        assert response.status == 429
+        assert retry_after <= int(response.headers["Retry-After"]) <= retry_after + spent_s
     rig.engines[2].busy_for_s = 50
     async with await rig.post(chat(stream=stream), "id", **headers) as response:
         assert response.status == 200
