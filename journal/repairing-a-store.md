@@ -52,7 +52,7 @@ The ledger was the hard part (`repair/credit.py`):
 ## Kills
 
 SQLite's repair builds a draft, and writes its report last. While the damaged file is in place, a second run begins again, since a coordinator may have written to it. Once it has been moved, no coordinator starts, and a second run finishes the move.
-MongoDB's repair is one transaction.
+In MongoDB, the changes that depend on each other [are one transaction](bugs/a-large-repair-in-mongodb-never-ended.md), the last.
 
 ## The cost
 

@@ -5,6 +5,13 @@ from dataclasses import dataclass, field
 from shoal.store import checksums
 from shoal.store.base import Record
 
+MOST_REWRITES = 1 << 32  # Of one record. Each that is made anew begins at a random edition, far from those.
+
+
+def is_later(edition: int, than: int) -> bool:
+    """Of two writes of one key. Neither is, if the record was deleted between them."""
+    return 0 < edition - than < MOST_REWRITES
+
 
 @dataclass(frozen=True)
 class Remains:
@@ -25,7 +32,8 @@ class Damage:
     has_unnamed: bool = False  # Records may be gone together with every trace of their keys.
     is_fenced: bool = True  # It tells the format, if the identity is lost.
     lost_writes: int = 0  # The last that were confirmed.
+    is_behind_backup: bool = False
 
     @property
     def voids_promises(self) -> bool:
-        return self.has_unnamed or bool(self.lost_writes)
+        return self.has_unnamed or self.is_behind_backup or bool(self.lost_writes)

@@ -1,22 +1,27 @@
 """Repairs an SQLite store: its sound records go to a new file, which takes its place once it is whole."""
 
 import contextlib
+import io
 import re
 import shutil
 import sqlite3
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
+from shoal.cluster.state import KEYS_ENDED_KEY
 from shoal.cluster.stores import EMBEDDED_NAME
 from shoal.config.settings import Settings
 from shoal.deploy import replacing
 from shoal.errors import BadInput
-from shoal.repair.damage import Damage
+from shoal.repair.damage import Damage, is_later
+from shoal.repair.filling import is_of_ledger
 from shoal.repair.pages import Pages
 from shoal.repair.plan import plan
-from shoal.repair.salvage import salvage
+from shoal.repair.salvage import lost_writes, salvage
+from shoal.repair.wal import Wal
 from shoal.store import backup, checksums, drafts, formats, identity, sqlite_file
-from shoal.store.base import Record, closing, first_edition
+from shoal.store.base import Record, closing
 from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import sync, write_private
 from shoal.upgrade.procedure import BEGUN
@@ -52,10 +57,9 @@ async def _make_draft(
     """False if nothing is damaged."""
     store, draft = settings.dir / EMBEDDED_NAME, folder / EMBEDDED_NAME
     folder.mkdir(mode=0o700)
-    copy = _copy_with_wal(store, folder / "damaged.sqlite")
-    with contextlib.closing(sqlite_file.connect(draft, create=True)) as db, copy.open("rb") as pages:
+    with contextlib.closing(sqlite_file.connect(draft, create=True)) as db:
         db.execute("BEGIN")
-        damage = salvage(Pages(pages.fileno()), sqlite_file.noted_count(store), lambda *row: _put(db, *row))
+        damage = _salvage(store, copy := folder / "damaged.sqlite", db)
         db.execute("COMMIT")
         async with closing(SqliteStore(draft)) as sound:
             mending = await plan(sound, damage, settings, file)
@@ -64,10 +68,10 @@ async def _make_draft(
             return False
         agree(damage)
         db.execute("BEGIN")
-        for key, change in mending.changes.items():
+        for key, record in mending.writes():
             db.execute(f"DELETE FROM {formats.TABLE} WHERE key = ?", [key])
-            if change is not None:
-                _put(db, key, change if isinstance(change, Record) else Record(change, first_edition()))
+            if record:
+                _put(db, key, record)
         db.execute("COMMIT")
     if not (is_upgrading or (stored and identity.decode(stored).format > formats.FIRST)):
         sqlite_file.take_down_fence(draft)  # Its own release may have jobs to finish before the upgrade.
@@ -78,21 +82,40 @@ async def _make_draft(
     return True
 
 
-def _copy_with_wal(store: Path, copy: Path) -> Path:
-    """SQLite applies a WAL by writing to the file, and the damaged one must stay as it is."""
-    with store.open("rb") as source, copy.open("wb") as target:
-        pages = Pages(source.fileno())
-        target.writelines(pages.as_far_as_readable())
-    if Path(f"{store}-wal").exists():
-        shutil.copy(f"{store}-wal", f"{copy}-wal")
-        unreadable = contextlib.suppress(sqlite3.DatabaseError, UnicodeDecodeError)
-        with unreadable, contextlib.closing(sqlite3.connect(copy)) as db:
-            db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-    return copy
+def _salvage(store: Path, copy: Path, db: sqlite3.Connection) -> Damage:
+    """A WAL is applied to a copy, since the damaged file must stay as it is."""
+    confirmed, keep = sqlite_file.noted_count(store), partial(_put, db)
+    with contextlib.ExitStack() as stack:
+        target, source = stack.enter_context(copy.open("w+b")), stack.enter_context(store.open("rb"))
+        path = Path(f"{store}-wal")
+        wal = Wal(stack.enter_context(path.open("rb")) if path.exists() else io.BytesIO())
+        target.writelines(Pages(source.fileno()).as_far_as_readable())
+        wal.apply(wal.unbroken, target)
+        lost = lost_writes(Pages(target.fileno()), confirmed)
+        # Unless writes are missing, what follows a damaged frame is of a commit that a crash has torn.
+        if lost != 0 and len(wal.damaged) == 1:  # It costs no more than a damaged page of the file.
+            wal.apply(wal.committed, target)
+            return salvage(Pages(target.fileno()), confirmed, keep)
+        damage = salvage(Pages(target.fileno()), confirmed, keep)
+        # Every commit writes the count. So if that is lost, the WAL gave none of those that it had.
+        damage.has_unnamed |= lost is None and confirmed > 0 and sqlite_file.exists(path)
+        if lost != 0 and wal.damaged:
+            wal.apply(wal.committed, target)
+            keep_later = partial(_put_if_later, db, damage)
+            salvage(Pages(target.fileno()), confirmed, keep_later, needs_checksums=True)
+        return damage
+
+
+def _put_if_later(db: sqlite3.Connection, damage: Damage, key: str, record: Record) -> None:
+    """For what follows a gap in the WAL, which may hide the changes to others that came with it."""
+    editions = db.execute(f"SELECT revision FROM {formats.TABLE} WHERE key = ?", [key]).fetchall()
+    is_news = key not in damage.records and all(is_later(record.edition, own) for (own,) in editions)
+    if is_news and not (is_of_ledger(key) or key == KEYS_ENDED_KEY):
+        _put(db, key, record)
 
 
 def _put(db: sqlite3.Connection, key: str, record: Record) -> None:
-    db.execute(f"INSERT INTO {formats.TABLE} VALUES (?, ?, ?)", (key, *record))
+    db.execute(f"INSERT OR REPLACE INTO {formats.TABLE} VALUES (?, ?, ?)", (key, *record))
     checksums.write(db, key, record)
 
 

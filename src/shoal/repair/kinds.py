@@ -17,6 +17,7 @@ from shoal.cluster.fleets import CARDS_PREFIX
 from shoal.config.secrets import in_use
 from shoal.front.accounts import use_records
 from shoal.front.accounts.legacy import PREFIX as OLD_TOTALS
+from shoal.front.charges import Page, Total
 from shoal.front.engines import contexts
 from shoal.front.ids import answers, checkpoints, orphans
 from shoal.front.ids import records as ids
@@ -40,6 +41,7 @@ class Kind(NamedTuple):
     mend: Mend | None  # None for those that are mended together, afterwards.
     lasts: bool = False  # It is never deleted, so one that only a backup has is lost.
     is_logged: bool = False  # The log of endings has changed it, and must do so again.
+    is_passing: bool = False  # It says what holds just now, so an old one is of no use.
 
 
 def _dropped(outcome: str = "") -> Mend:
@@ -92,6 +94,45 @@ async def _deed(mending: Mending, key: str) -> bytes:
 async def _bans(mending: Mending, key: str) -> bytes | None:
     mending.tell(key, "the coordinators' folders give the bans back. Check `shoal ban list`")
     return mending.earlier(key)
+
+
+async def _answer(mending: Mending, key: str) -> bytes | None:
+    if not (earlier := mending.earlier(key)):
+        mending.tell(key, "a retry is computed again, or gets 410 if its version has retired")
+    return earlier
+
+
+async def _total(mending: Mending, key: str) -> bytes:
+    """`count_pages` then adds the last two days."""
+    earlier = mending.earlier(key)
+    mending.tell(key, f"it may lack use from over two days ago{' since the backup' if earlier else ''}")
+    return earlier or msgspec.msgpack.encode(Total())
+
+
+async def count_pages(mending: Mending) -> None:
+    """Into the totals that are lost, or that may lack a page which the backup gave."""
+    totals = {
+        key: msgspec.msgpack.decode(value, type=Total)
+        async for key, value in mending.items(use_records.TOTALS)
+    }
+    changed = set()
+    async for key, value in mending.items(use_records.PAGES):
+        minute, _, account = key.removeprefix(use_records.PAGES).partition("/")
+        if (own := use_records.TOTALS + account) in mending.lost or mending.damage.voids_promises:
+            totals.setdefault(own, Total()).count(int(minute), msgspec.msgpack.decode(value, type=Page))
+            changed.add(own)
+    mending.changes |= {key: msgspec.msgpack.encode(totals[key]) for key in changed}
+
+
+async def _head(mending: Mending, key: str) -> bytes | None:
+    """A job may have shown its end since the backup, and must not get another unless the operator agreed."""
+    is_file = key.startswith(f"{jobs.HEADS}file/")
+    if (earlier := mending.earlier(key)) and (is_file or mending.damage.voids_promises):
+        mending.tell(key, "that job or file is as in the backup")
+        mending.needs_log = True
+        return earlier
+    mending.tell(key, "that job or file is lost, and gets 404")
+    return None
 
 
 async def _part(mending: Mending, key: str) -> bytes | None:
@@ -163,7 +204,7 @@ async def _count(mending: Mending, key: str) -> bytes:
 
 KINDS = (
     Kind(ids.PREFIX, _id, lasts=True),
-    Kind(ANSWERS, _dropped("a retry is computed again, or gets 410 if its version has retired")),
+    Kind(ANSWERS, _answer),
     Kind(answers.CLOCK_KEY, _answers_clock),
     Kind(keys.PREFIX, _account, lasts=True, is_logged=True),
     Kind(state.TERMS_KEY, _dropped("set the terms again with `shoal keys volunteers`"), lasts=True),
@@ -173,31 +214,31 @@ KINDS = (
     Kind(pages.PREFIX, _dropped(), is_logged=True),
     Kind(admin_keys.PREFIX, _present, lasts=True),
     Kind(lineage.PREFIX, _lineage, lasts=True),
-    Kind(use_records.TOTALS, _from_backup("it may lack use from over two days ago"), lasts=True),
+    Kind(use_records.TOTALS, _total, lasts=True),
     Kind(OLD_TOTALS, _from_backup("it lacks the use that releases before 0.4 counted"), lasts=True),
-    Kind(use_records.PAGES, _dropped("that minute's use may be miscounted, and its retries pay again")),
-    Kind(jobs.HEADS, _dropped("that job or file is lost, and gets 404")),
+    Kind(use_records.PAGES, _from_backup("that minute's use may be too low, and its retries pay again")),
+    Kind(jobs.HEADS, _head),
     Kind(jobs.PARTS, _part),
     Kind(
         jobs.QUEUE_ENTRIES, _dropped("if that job has not ended, it goes on when its owner next asks for it")
     ),
-    Kind(pausing.KEY, _dropped("jobs are no longer paused")),
+    Kind(pausing.KEY, _dropped("jobs are no longer paused"), is_passing=True),
     Kind(attestations.PREFIX, _deed, is_logged=True),
     *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
     *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS)),
     Kind(identity.KEY, None, lasts=True),
     Kind(election.KEY, _leader, lasts=True),
-    Kind(watermark.PREFIX, _count),
+    Kind(watermark.PREFIX, _count, is_passing=True),
     Kind(state.STATE_KEY, _state, lasts=True),
     *(Kind(key, _choice, lasts=True) for key in (publication.WANTED_KEY, publication.STAGED_KEY)),
     Kind(publication.PUBLICATIONS_PREFIX, _publication),
-    *(Kind(key, _present) for key in (identity.RESTORING, BEGUN)),
+    *(Kind(key, _present, is_passing=True) for key in (identity.RESTORING, BEGUN)),
     # The cluster makes these again, or can do without them.
+    *(Kind(key, _dropped()) for key in (use_records.RUNNING_KEY, use_records.SETTLED_KEY)),
     *(
-        Kind(prefix, _dropped())
+        Kind(prefix, _dropped(), is_passing=True)
         for prefix in (
-            *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY),
-            *(use_records.RUNNING_KEY, use_records.SETTLED_KEY, use_records.COPIES),
+            *(checkpoints.PREFIX, orphans.CLAIMS, contexts.KEY, use_records.COPIES),
             *(jobs.CLAIMS, jobs.SWEPT, attestations.UNEARNED),
             *(state.MEMBERS_PREFIX, CARDS_PREFIX, detour.PREFIX, holds.PREFIX),
         )
@@ -212,6 +253,7 @@ _OF_EACH_FLEET = [
 _FORMS = {
     **dict.fromkeys((ledger.RUNS, ledger.DATES), "([0-9a-f]{2}){16,21}"),
     ledger.SHARDS: "[0-9]{3}",
+    use_records.PAGES: "[0-9]+/.+",
     jobs.PARTS: "[0-9]+/[^/]*/[^/]*/.+",
 }
 UNKNOWN = Kind("", None)

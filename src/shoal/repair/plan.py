@@ -8,10 +8,11 @@ from shoal.cluster import folders
 from shoal.cluster.state import read_saved
 from shoal.cluster.stores import is_embedded, secret_tag
 from shoal.config.settings import Settings
+from shoal.errors import BadInput
 from shoal.ledger import records as ledger
-from shoal.repair import credit
+from shoal.repair import credit, filling
 from shoal.repair.damage import Damage, Remains
-from shoal.repair.kinds import KINDS, UNKNOWN, kind_of
+from shoal.repair.kinds import KINDS, UNKNOWN, count_pages, kind_of
 from shoal.repair.mending import Mending
 from shoal.store import backup, election, fleets, formats, identity
 from shoal.store.base import Store
@@ -21,7 +22,7 @@ from shoal.upgrade.procedure import BEGUN
 
 async def plan(store: Store, damage: Damage, settings: Settings, file: Path | None) -> Mending:
     """`store` may still hold the damaged records. `file` is a backup that has been verified."""
-    mending = Mending(store, damage, settings)
+    mending = Mending(store, damage, settings, file)
     for key, record in damage.mislaid.items():
         mending.changes[key] = record
         mending.tell(key, "only its key was damaged, and nothing is lost")
@@ -30,9 +31,8 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
     is_current = damage.is_fenced and await mending.get(BEGUN) is None
     likely = (folders.format_of(settings.dir) or formats.FORMAT) if is_current else formats.FIRST
     own = identity.decode(stored) if stored else seen and replace(_as_stored(seen), format=likely)
-    if file and _is_earlier_state(file, own):
-        mending.history = file
-        await _note_vanished(mending, file)
+    if file:
+        await _take_backup(mending, file, own, is_stored=bool(stored))
     known = saved.fleets if (saved := read_saved(settings.dir)) else ()
     leaderships = [fleets.prefix_of(each.name) + election.KEY for each in known] or [election.KEY]
     for key in (identity.KEY, *leaderships, ledger.HEAD, ledger.CLOCK) if damage.has_unnamed else ():
@@ -53,11 +53,10 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
         if mend := kind_of(key).mend:
             mending.changes[key] = await mend(mending, key)
     await credit.mend(mending)
+    await count_pages(mending)
     _mend_identity(mending, own, seen, likely)
     for key in sorted(mending.lost - mending.told):
         mending.tell(key, "mended, and nothing is lost")
-    if file and damage.records and not mending.history:
-        mending.report.append(f"{file} is of another history of the store, so only exact copies were taken.")
     return mending
 
 
@@ -67,12 +66,31 @@ def _as_stored(seen: StoreIdentity) -> StoreIdentity:
     )
 
 
-def _is_earlier_state(file: Path, own: StoreIdentity | None) -> bool:
-    """Not across a restore or a forced start, after which an id may have been bound anew."""
-    if not (own and (value := backup.read(file, identity.KEY))):
-        return False
-    theirs = identity.decode(value)
-    return (theirs.id, theirs.format) == (own.id, own.format) and not own.is_behind(theirs)
+async def _take_backup(mending: Mending, file: Path, own: StoreIdentity | None, is_stored: bool) -> None:
+    """Across a restore or a forced start an id may have been bound anew, so that backup only fills gaps.
+
+    Unless `own` `is_stored`, it is the folder's copy, which may lag behind the backup's.
+    """
+    damage, value = mending.damage, backup.read(file, identity.KEY)
+    theirs = identity.decode(value) if value else None
+    if theirs and own and theirs.is_trial == own.is_trial:
+        if own.id in theirs.past or (own.id == theirs.id and theirs.format > own.format and is_stored):
+            raise BadInput(f"{file} is of a later store than this one: restore it, or repair without it")
+        if (theirs.id, theirs.format) == (own.id, own.format):
+            mending.history = file
+            damage.is_behind_backup = is_stored and own.is_behind(theirs)
+        is_kin = theirs.id == own.id or (theirs.id in own.past and not own.founded)
+    else:
+        is_kin = bool(
+            theirs and not (own or theirs.is_trial) and theirs.secret == secret_tag(mending.settings)
+        )
+    if is_kin and damage.voids_promises:
+        await filling.fill(mending, file, damage.is_behind_backup)
+    if mending.history:
+        await _note_vanished(mending, file)
+    elif damage.records or damage.voids_promises:
+        taken = "no credit, and only absent records" if mending.taken else "only exact copies"
+        mending.report.append(f"{file} is of another history of the store, so it gave {taken}.")
 
 
 async def _note_vanished(mending: Mending, file: Path) -> None:
@@ -92,7 +110,7 @@ def _mend_identity(
     has_gone_back = mending.damage.voids_promises or (
         is_lost and not (seen and is_embedded(mending.settings))
     )
-    if has_gone_back or any(kind_of(key).is_logged for key in mending.lost):
+    if has_gone_back or mending.needs_log or any(kind_of(key).is_logged for key in mending.lost):
         new = replace(
             identity.successor(identity.new_id(), own, seen),
             secret=own.secret if own else secret_tag(mending.settings),

@@ -47,7 +47,9 @@ class _Listing:
         return key in self.numbers or any(low < key < high for low, high in self.holes)
 
 
-def salvage(pages: Pages, confirmed: int, keep: Callable[[str, Record], None]) -> Damage:
+def salvage(
+    pages: Pages, confirmed: int, keep: Callable[[str, Record], None], needs_checksums: bool = False
+) -> Damage:
     """Gives `keep` each sound record once. `confirmed` is how many commits the store should have."""
     roots = _roots(pages)
     index = _Listing(pages.tree(roots.keys, is_table=False))
@@ -78,7 +80,8 @@ def salvage(pages: Pages, confirmed: int, keep: Callable[[str, Record], None]) -
         if take(key, record):  # Only the row's copy of its key was damaged.
             continue
         is_unchecked = key == own_key and key not in wanted and key not in kept and index.may_have(key)
-        if is_unchecked and 0 < record.edition < _EDITIONS:  # It comes last, after any page of the value.
+        is_whole = 0 < record.edition < _EDITIONS  # It comes last, after any page of the value.
+        if is_unchecked and is_whole and not needs_checksums:
             kept.add(key)  # Only its checksum is lost, or it is from before there were any.
             keep(key, record)
         else:
@@ -104,7 +107,7 @@ def salvage(pages: Pages, confirmed: int, keep: Callable[[str, Record], None]) -
         is_fenced=not any(
             cell and cell.fields[:2] == ["table", FIRST_TABLE] for cell in pages.tree(1, is_table=True)
         ),
-        lost_writes=_lost_writes(pages, roots, confirmed),
+        lost_writes=lost_writes(pages, confirmed) or 0,
     )
 
 
@@ -133,8 +136,9 @@ def _roots(pages: Pages) -> _Roots:
     return roots
 
 
-def _lost_writes(pages: Pages, roots: _Roots, confirmed: int) -> int:
-    match list(pages.tree(roots.commits, is_table=True)):
+def lost_writes(pages: Pages, confirmed: int) -> int | None:
+    """None if its count of commits is lost."""
+    match list(pages.tree(_roots(pages).commits, is_table=True)):
         case [Cell(_, [int(count)])]:
             return max(0, confirmed - count)
-    return 0
+    return None

@@ -75,15 +75,17 @@ def connect(
             path.touch(mode=0o600)
         _make_for_owner(path)
         acknowledged = noted_count(path)
+        if Path(f"{path}-wal").exists():  # One that may write deletes even a damaged WAL as it closes.
+            with contextlib.closing(
+                sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", timeout_s, uri=True)
+            ) as reader:
+                _check_count(reader, acknowledged)
         db = sqlite3.connect(path, timeout=timeout_s, isolation_level=None)
         on_failure.callback(db.close)
         db.execute("PRAGMA journal_mode = WAL")
         db.execute("PRAGMA synchronous = FULL")
         db.execute("PRAGMA fullfsync = ON")  # On macOS, a plain fsync stops at the drive's cache.
-        if (lost := acknowledged - (commit_count(db) if has_table(db, "commits") else 0)) > 0:
-            raise sqlite3.DatabaseError(
-                f"it has gone back in time, by {lost} writes. To go on without them, {checksums.ADVICE}"
-            )
+        _check_count(db, acknowledged)
         if (is_unfenced := _is_unfenced(db)) and not fences:
             raise Unfenced
         if is_unfenced or not has_table(db, "commits"):
@@ -92,6 +94,13 @@ def connect(
                 db.executescript(f"BEGIN IMMEDIATE; {renaming} {_SCHEMA} COMMIT;")
         on_failure.pop_all()
     return db
+
+
+def _check_count(db: sqlite3.Connection, acknowledged: int) -> None:
+    if (lost := acknowledged - (commit_count(db) if has_table(db, "commits") else 0)) > 0:
+        raise sqlite3.DatabaseError(
+            f"it has gone back in time, by {lost} writes. To go on without them, {checksums.ADVICE}"
+        )
 
 
 def set_up_fence(path: Path) -> None:

@@ -19,7 +19,7 @@ from shoal.system.terminal import printable
     "--backup",
     "file",
     type=GivenPath(exists=True, dir_okay=False),
-    help="The latest backup. It gives only what it is sure to have right.",
+    help="The latest backup. It gives what the store has lost.",
 )
 @yes_option
 def repair(config: Settings, file: Path | None, yes: bool) -> None:
@@ -33,6 +33,8 @@ def repair(config: Settings, file: Path | None, yes: bool) -> None:
     def agree(damage: Damage) -> None:
         if damage.lost_writes:
             click.echo(f"The store lacks the last {damage.lost_writes} writes that it confirmed.")
+        if damage.is_behind_backup:
+            click.echo("The backup has writes that the store has lost. The repair takes those from it.")
         if damage.has_unnamed:
             click.echo("Some records are gone together with their keys, so no repair can name them.")
         if damage.voids_promises:
@@ -48,7 +50,7 @@ def repair(config: Settings, file: Path | None, yes: bool) -> None:
     else:
         from shoal.repair import shared  # So is PyMongo.
 
-        report = run(shared.repair(config, file))
+        report = run(shared.repair(config, file, agree))
     for line in report:
         click.echo(printable(line))
     click.echo("The store is repaired. Make a new backup." if report else "The store has no damage.")

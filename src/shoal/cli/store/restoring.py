@@ -110,6 +110,13 @@ async def _migrate(file: Path, secret_file: Path, store: Store, found: int) -> N
     await migrate(in_use(secret_file), store, found)
 
 
+def _as_restored(key: str, value: bytes) -> bytes | None:
+    """A pause of jobs has likely ended since, and would let every job run into its deadline."""
+    from shoal.front.jobs import pausing  # Slow to load.
+
+    return None if key == pausing.KEY else without_hosts(key, value)
+
+
 def _check_replaceable(file: Path, config: Settings, trial: bool) -> None:
     if lacks_embedded(config):
         return
@@ -168,7 +175,7 @@ def restore(file: Path, config: Settings, trial: bool, replaces: bool, yes: bool
         return {}
 
     async def fill(store: Store) -> int:
-        count = await backup.restore(store, file, seen, without_hosts, later, trial, ousted, migrated)
+        count = await backup.restore(store, file, seen, _as_restored, later, trial, ousted, migrated)
         await effects.repeat(config.dir, store)
         return count
 

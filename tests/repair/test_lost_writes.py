@@ -1,0 +1,189 @@
+"""After any damage, a repair keeps what is sound in the file and its WAL, and what a restore would give."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import sqlite3
+
+import msgspec
+import pytest
+
+from shoal.front.accounts import use_records
+from shoal.front.charges import Cost, Reading
+from shoal.front.jobs import pausing
+from shoal.ledger import records as ledger
+from shoal.repair.pages import PAGE_BYTES
+from shoal.store import backup, identity, sqlite_file
+from shoal.store.base import upsert
+from tests.repair.test_kinds import BOUND, encode
+from tests.store.endings.test_copies import no_flushes  # noqa: F401
+from tests.store.test_backup import shoal_store
+
+FRAME_BYTES = 24 + PAGE_BYTES
+KINDS = "request/", "answer/000000000001/", "jobs/head/file/ada/", "jobs/part/000000000001/n/p/file/ada/"
+
+
+def new_record(rng):
+    name = rng.randbytes(12).hex()
+    value = encode(msgspec.structs.replace(BOUND, engine=name + "x" * rng.choice([0, 300, 300, 6000])))
+    return rng.choice(KINDS) + name, value
+
+
+def crash(site, rng, early, late, backup_after=None):
+    """Its files are left as if it had died with `late` commits in the WAL. Returns what was confirmed."""
+
+    async def write(store):
+        for step in range(late):
+            await store.put_if_absent(*(record := new_record(rng)))
+            confirmed.update([record])
+            if step == backup_after:
+                await backup.back_up(store, site.backup, ledger.PREFIX, ledger.HEAD)
+        shutil.copytree(site.settings.dir, site.folder / "crashed", ignore=shutil.ignore_patterns("*-shm"))
+
+    confirmed = dict(new_record(rng) for _ in range(early))
+    site.use(lambda store: asyncio.gather(*(store.put_if_absent(*each) for each in confirmed.items())))
+    site.use(write)
+    shutil.copytree(site.folder / "crashed", site.settings.dir, dirs_exist_ok=True)
+    return confirmed
+
+
+def harm(path, rng, how):
+    data = bytearray(path.read_bytes())
+    at = rng.randrange(len(data))
+    match how:
+        case "bit":
+            data[at] ^= 1 << rng.randrange(8)
+        case "zeros":
+            size = min(rng.choice([512, 4096, 40_000]), len(data) - at)
+            data[at : at + size] = bytes(size)
+        case "tail":
+            del data[max(at, 1) :]
+    path.write_bytes(data)
+
+
+def wal_of(site):
+    return sqlite_file.files(site.file)[1]
+
+
+def kept_of(site, confirmed):
+    values = site.values()
+    assert all(values[key] in (value, b"lost") for key, value in confirmed.items() if key in values)
+    return {key for key, value in confirmed.items() if values.get(key) == value}
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_repair_keeps_all_of_the_backup_and_no_id_becomes_unused_unsaid(lone, seed):
+    rng = random.Random(seed)
+    confirmed = crash(lone, rng, 60, 30, backup_after=rng.randrange(30))
+    for _ in range(rng.randint(1, 3)):
+        harm(rng.choice([lone.file, wal_of(lone)]), rng, rng.choice(["bit", "zeros", "tail"]))
+    said = lone.repair("--yes")
+    kept = kept_of(lone, confirmed)
+    assert {key for key, _ in backup.records_in(lone.backup, "", "~")} - {identity.KEY} <= kept
+    assert "can void two promises" in said or all(key in said for key in confirmed.keys() - kept)
+
+
+@pytest.mark.parametrize("seed", [*range(39), 174])
+def test_a_flipped_bit_in_the_wal_costs_at_most_one_record(lone, seed):
+    rng = random.Random(seed)
+    confirmed, data = crash(lone, rng, 20, 20), bytearray(wal_of(lone).read_bytes())
+    frame = 32 + FRAME_BYTES * rng.randrange(len(data) // FRAME_BYTES - 1)
+    at = [rng.randrange(32), frame + rng.randrange(24), frame + rng.randrange(24, FRAME_BYTES)][seed % 3]
+    data[at] ^= 1 << rng.randrange(8)
+    wal_of(lone).write_bytes(data)
+    with contextlib.suppress(sqlite3.DatabaseError):  # As when a coordinator tries to start.
+        sqlite_file.connect(lone.file).close()
+    lone.repair("--yes")
+    assert len(confirmed.keys() - kept_of(lone, confirmed)) <= 1
+
+
+def test_what_follows_a_gap_in_the_wal_is_kept(lone):
+    confirmed, data = crash(lone, random.Random(0), 20, 30), bytearray(wal_of(lone).read_bytes())
+    data[32 : 32 + 5 * FRAME_BYTES] = bytes(5 * FRAME_BYTES)
+    wal_of(lone).write_bytes(data)
+    assert "can void two promises" in lone.repair("--yes")
+    assert kept_of(lone, confirmed) >= set(list(confirmed)[:20] + list(confirmed)[23:])
+
+
+def test_a_sound_wal_is_kept_when_the_file_has_lost_its_tail(lone):
+    confirmed = crash(lone, random.Random(0), 1500, 10)
+    with lone.file.open("r+b") as file:
+        file.truncate(lone.file.stat().st_size * 7 // 10)
+    lone.repair("--yes")
+    assert kept_of(lone, confirmed) >= set(list(confirmed)[-10:])
+
+
+def test_a_store_that_is_behind_its_backup_gets_the_later_of_each_record_and_one_ledger(site):
+    async def go_on(store):
+        for key in "account/ada", ledger.HEAD:
+            await upsert(store, key, lambda old: old + b" ")
+        await store.delete(ledger.RUNS + "00" * 16)
+        await store.put_if_absent("request/later", b"later")
+        await identity.beat(store, "c", await identity.read(store), "")
+
+    site.put({"account/ada": b"{}", ledger.HEAD: b"\x90", ledger.RUNS + "00" * 16: b"\x80"})
+    early = list(site.records.find()) if site.records is not None else site.file.read_bytes()
+    site.use(go_on)
+    site.back_up()
+    later = site.values()
+    if site.records is None:
+        site.file.write_bytes(early)
+        sqlite_file.files(site.file)[3].unlink()
+    else:
+        site.records.delete_many({})
+        site.records.insert_many(early)
+    site.put({"request/own": b"own"})
+    assert "The backup has writes that the store has lost" in site.repair("--yes")
+    assert site.use(identity.read).owed
+    assert site.values() | {identity.KEY: b""} == later | {identity.KEY: b"", "request/own": b"own"}
+
+
+def test_a_backup_of_a_later_store_is_not_passed_over(lone):
+    early = lone.file.read_bytes()
+    lone.use(lambda store: identity.set_back(store, "forced"))
+    lone.back_up()
+    lone.file.write_bytes(early)
+    refused = lone.try_repair("--yes")
+    assert refused.exit_code and "restore it" in refused.output
+
+
+def test_a_restore_brings_back_no_pause_of_jobs(lone):
+    lone.put({pausing.KEY: b"paused", "request/1": b"one"})
+    lone.back_up()
+    assert shoal_store("restore", lone.backup, "--replace", "--yes", "--config", lone.config).exit_code == 0
+    assert lone.values().keys() == {identity.KEY, "request/1"}
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_lost_total_has_all_use_whose_pages_are_still_there(site, has_backup):
+    def use(minute, tokens):
+        reading = Reading("ada", 0, tokens, minute, b"%d" % tokens, {0: Cost(tokens=tokens)})
+        site.use(lambda store: use_records.make_sure_of(store, [reading]))
+
+    use(1, 1)
+    if has_backup:
+        site.back_up()
+    use(1, 10)
+    use(2, 100)
+    site.damage(use_records.TOTALS + "ada")
+    site.repair()
+    use(2, 1000)
+    assert site.use(use_records.read_all)["ada"]["tokens"] == 1111
+
+
+@pytest.mark.cluster
+def test_many_large_records_in_mongodb_share_no_transaction(shared, monkeypatch):
+    from shoal.repair import shared as module
+
+    async def write(records, changes, *strays):
+        sizes.append(len(changes))
+        await real(records, changes, *strays)
+
+    keys, sizes, real = [f"{KINDS[3]}{number}" for number in range(20)], [], module._write
+    shared.put(values := dict.fromkeys(keys, bytes(1 << 20)))
+    shared.back_up()
+    shared.records.update_many({"_id": {"$in": keys}}, {"$bit": {"revision": {"xor": 1}}})
+    monkeypatch.setattr(module, "_write", write)
+    shared.repair()
+    assert shared.values().items() >= values.items() and max(sizes) == 1
