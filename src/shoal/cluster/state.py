@@ -21,7 +21,9 @@ TERMS_KEY = "volunteer-terms"  # Empty once the operator has ended them.
 KEYS_ENDED_KEY = "account-keys-ended"
 MEMBERS_PREFIX = "cluster/member/"
 MANY_COORDINATORS = 32  # From here on, their visits are much of the store's work.
-SAVED_NAME = "state"
+SAVED_NAME = "last-state"
+# Releases before 0.4.1 restore the versions in this file, so it must never name one that they can't run.
+EARLIER_SAVED_NAME = "state"
 ORIGIN_LIMIT_METRIC = "origin_limit_gbit"
 MISSING_DISK_METRIC = "missing_disk_bytes"  # The origin's. A full disk could not take a file that says so.
 
@@ -98,9 +100,10 @@ def without_hosts(key: str, value: bytes) -> bytes | None:
 
 
 def read_saved(folder: Path) -> State | None:
-    """The last state that this coordinator's steward knew."""
-    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
-        return msgspec.msgpack.decode((folder / SAVED_NAME).read_bytes(), type=State)
+    """The last state that this coordinator's steward knew. An earlier release's goes with the first save."""
+    for name in EARLIER_SAVED_NAME, SAVED_NAME:
+        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+            return msgspec.msgpack.decode((folder / name).read_bytes(), type=State)
     return None
 
 

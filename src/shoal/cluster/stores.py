@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from shoal.cluster import folders, trials
 from shoal.cluster.fleets import CARDS_PREFIX
-from shoal.cluster.state import MEMBERS_PREFIX, SAVED_NAME
+from shoal.cluster.state import EARLIER_SAVED_NAME, MEMBERS_PREFIX, SAVED_NAME
 from shoal.config.secrets import derive, in_use
 from shoal.config.settings import GATE, MONGOD, Settings
 from shoal.errors import BadInput
@@ -181,8 +181,12 @@ def begin_restore(settings: Settings) -> None:
 
 def _is_new(settings: Settings) -> bool:
     """Before release 0.2.1, only the steward's saved state and the model showed that there was a store."""
-    traces = Witness(settings.dir).path, settings.dir / SAVED_NAME, *settings.library_dir.glob("files/*")
-    return not any(map(os.path.exists, (*traces, settings.dir / RESTORE_NOTE)))
+    traces = *settings.library_dir.glob("files/*"), settings.dir / RESTORE_NOTE
+    return not (_has_served(settings.dir) or any(map(os.path.exists, traces)))
+
+
+def _has_served(folder: Path) -> bool:
+    return any(map(os.path.exists, (Witness(folder).path, folder / SAVED_NAME, folder / EARLIER_SAVED_NAME)))
 
 
 def are_trials_settings(settings: Settings) -> bool | None:
@@ -204,8 +208,7 @@ def are_trials_settings(settings: Settings) -> bool | None:
 
 def is_unserved_member(settings: Settings) -> bool:
     """Whether only `shoal store serve` has run in its folder."""
-    has_served = any(map(os.path.exists, (Witness(settings.dir).path, settings.dir / SAVED_NAME)))
-    return os.access(settings.dir / MEMBER_FOLDER, os.F_OK) and not has_served
+    return os.access(settings.dir / MEMBER_FOLDER, os.F_OK) and not _has_served(settings.dir)
 
 
 def member_settings(settings: Settings) -> MemberSettings:

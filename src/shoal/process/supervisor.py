@@ -274,6 +274,7 @@ def own_folder(folder: Path) -> Iterator[IO[str]]:
     with owner, lock:
         if not (_take(owner, 0) and _take(lock, ORPHANS_TIMEOUT_S)):
             raise BadInput(f"{folder} is in use: Shoal is already running on it")
+        folders.set_aside_stale_log(folder)
         yield lock
 
 

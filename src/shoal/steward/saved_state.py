@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from shoal.cluster.state import SAVED_NAME, State
+from shoal.cluster.state import EARLIER_SAVED_NAME, SAVED_NAME, State
 from shoal.system.disk import Disk
 from shoal.system.durable import write_whole
 
@@ -23,6 +23,8 @@ class SavedState:
             return
         try:
             await self._disk.write(write_whole, self._path, msgspec.msgpack.encode(state))
+            if self._state is None:
+                await self._disk.write(self._path.with_name(EARLIER_SAVED_NAME).unlink, missing_ok=True)
             self._state, self._failure = state, ""
         except OSError as error:
             if self._failure != str(error):

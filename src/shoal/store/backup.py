@@ -156,6 +156,8 @@ async def restore(
     if ousted and not ousted.is_trial:  # Or a trial's folders would follow, and bring its bans and deletes.
         begun = max(new.begun, ousted.begun + 1)  # Or what was ended there would outrank all later acts.
         new = msgspec.structs.replace(new, begun=begun, past=new.past | ousted.past | {ousted.id})
+        if ousted.secret == new.secret:
+            new = msgspec.structs.replace(new, wait=identity.Wait(away=new.wait.away.union(ousted.beats)))
     if seen and seen.founded and not own:  # The backup is older than that store, and its secret may be too.
         new = msgspec.structs.replace(new, secret="")
     if trial:

@@ -134,7 +134,9 @@ def successor(name: str, *earlier: StoreIdentity | None) -> StoreIdentity:
     known = [identity for identity in earlier if identity]
     begun = max([int(time.time()), *(identity.begun + 1 for identity in known)])
     past = frozenset(each for identity in known for each in (identity.id, *identity.past))
-    wait = Wait(away=known[0].wait.away) if known and not known[0].founded else Wait()
+    # A leader drops an absent coordinator from its state, but that one's beats stay.
+    away = frozenset(each for identity in known if not identity.is_trial for each in identity.beats)
+    wait = Wait(away=away | known[0].wait.away if known and not known[0].founded else away)
     return StoreIdentity(name, begun, secret=known[0].secret if known else "", past=past, wait=wait)
 
 

@@ -8,8 +8,12 @@ Only the raised format shuts out a release from 0.4 on, so a step must leave tha
 
 from collections.abc import Awaitable, Callable
 
+from shoal.cluster.bans import Bans
+from shoal.cluster.endings import pages
+from shoal.cluster.endings.entries import Entry, Latest
 from shoal.cluster.legacy import note_replaced_keys
 from shoal.config.secrets import Secrets
+from shoal.store import keys
 from shoal.store.base import Store
 from shoal.store.formats import FORMAT
 from shoal.store.legacy import add_guards
@@ -21,8 +25,19 @@ async def guard_documents(store: Store, secrets: Secrets) -> None:
     await add_guards(store)
 
 
+async def revoked_keys(store: Store) -> list[Entry]:
+    """Releases before 0.4 noted those nowhere else, so a restore of an older backup would revive them."""
+    return Latest().unlogged(Bans(), await keys.revoked_accounts(store))
+
+
+async def log_revoked_keys(store: Store, secrets: Secrets) -> None:
+    entries = [] if await pages.read_head(store) else await revoked_keys(store)
+    for start in range(0, len(entries), pages.APPENDED_AT_ONCE):
+        await pages.append(store, entries[start : start + pages.APPENDED_AT_ONCE])
+
+
 MIGRATIONS: dict[int, list[Step]] = {
-    2: [guard_documents, note_replaced_keys],
+    2: [guard_documents, note_replaced_keys, log_revoked_keys],
     3: [],
 }
 

@@ -10,6 +10,7 @@ looks and backs up anew.
 import asyncio
 import contextlib
 import fcntl
+import os
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -18,6 +19,8 @@ from pathlib import Path
 from uuid import uuid4
 
 from shoal.cluster import folders, legacy
+from shoal.cluster.endings.entries import Entry
+from shoal.cluster.endings.folder import Folder
 from shoal.cluster.stores import format_of_store, has_embedded, open_own_or_shared, secret_tag, spare_bytes
 from shoal.config.secrets import in_use
 from shoal.config.settings import Settings
@@ -34,7 +37,7 @@ from shoal.store.sqlite import SqliteStore
 from shoal.system.durable import free_name
 from shoal.system.terminal import printable
 from shoal.upgrade.fences import Fence, fence_of
-from shoal.upgrade.migrations import migrate
+from shoal.upgrade.migrations import migrate, revoked_keys
 
 BEGUN = "upgrading"  # This record names the backup, while records may have either format.
 BACKUP_NAME = "before-upgrade.backup"
@@ -79,6 +82,8 @@ class Upgrade:
                     await self._begin_fenced(store)
                 if (found := await self._format()) < FORMAT:
                     await self._end_unproven_key(store, found)
+                    if found == formats.FIRST:
+                        self._note(await revoked_keys(store))
                     await migrate(in_use(settings.secret_file), store, found)
                     await identity.raise_format(store, secret_tag(settings))
                 if begun := await store.get(BEGUN):
@@ -104,6 +109,16 @@ class Upgrade:
         # Another run may have ended since. It has taken this step, and its identity vouches for no key.
         if found == formats.FIRST and (not old or identity.decode(old.value).format == found):
             await legacy.end_first_key(store, self.settings.secret_file, old.value if old else None, self.say)
+
+    def _note(self, entries: list[Entry]) -> None:
+        """In the folder, since a restore may come before any steward has copied the store's log."""
+        folder, owner = Folder(self.settings.dir), self.settings.dir.stat()
+        try:
+            folder.note(entries)
+            for path in (folder.path, *folder.path.iterdir()) if entries and os.geteuid() == 0 else ():
+                os.chown(path, owner.st_uid, owner.st_gid)  # Or the coordinator would be locked out.
+        except OSError as error:
+            raise BadInput(f"cannot write to {folder.path}: {error.strerror}. {TOO_LATE}") from None
 
     async def _format(self) -> int:
         deadline_s = time.monotonic() + TIMEOUT_S

@@ -62,6 +62,20 @@ async def test_a_deleted_result_stays_deleted_after_a_restore(rig, here, there):
     assert (await there.files.content(batch.error_file_id)).content
 
 
+async def test_a_deleted_result_takes_no_room_after_a_restore(rig, here):
+    async def taken():
+        sizes = [each.size_bytes async for _, each in rig.fronts[0]._jobs.storage.envelopes("batch/")]
+        return sizes, [key for key, _ in await rig.store.real.scan(PARTS)]
+
+    batch = await submit(here, jsonl([line("a"), b"no request"]))
+    batch = await once(here.batches.retrieve, batch.id, "completed")
+    backup = await rig.store.real.scan("jobs/")
+    await here.files.delete(batch.output_file_id)
+    before = await taken()
+    await restore(rig, backup)
+    assert await taken() == before
+
+
 async def test_a_batch_that_a_restore_reopens_still_reads_its_deleted_input(rig, here, there):
     rig.script(automatic=False)
     batch = await submit(here, jsonl([line("a")]))

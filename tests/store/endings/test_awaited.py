@@ -119,6 +119,21 @@ async def test_it_waits_for_every_coordinator_whatever_its_folder(tmp_path, name
     assert not await withholds(restored)
 
 
+@pytest.mark.parametrize("is_forced", [False, True])
+async def test_it_waits_for_a_coordinator_that_the_leader_had_dropped(tmp_path, is_forced):
+    store, _ = await cluster(tmp_path, "ab")
+    await upsert(store, STATE_KEY, lambda _: state_of("a"))
+    if is_forced:
+        await identity.set_back(store, "forced")
+    else:
+        store = await restored_copy(store, tmp_path)
+    shutil.rmtree(tmp_path / "a")
+    for name in "ab":
+        assert await withholds(store)
+        await Coordinator(tmp_path, name, store).serve()
+    assert not await withholds(store)
+
+
 async def test_a_coordinator_that_joined_after_the_backup_is_awaited_through_a_second_rollback(tmp_path):
     restored = await restored_copy((await cluster(tmp_path, "a"))[0], tmp_path)
     (tmp_path / "a" / SAVED_NAME).write_bytes(state_of("ab"))
