@@ -19,6 +19,8 @@ from msgspec.structs import replace
 
 from shoal.cli.main import main
 from shoal.cluster import folders, stores
+from shoal.cluster.endings import pages
+from shoal.cluster.endings.entries import Entry, KeyEnded
 from shoal.config.secrets import derive
 from shoal.config.settings import load_settings
 from shoal.config.tls import peer_security
@@ -26,7 +28,7 @@ from shoal.errors import BadInput
 from shoal.front.jobs import unfinishable
 from shoal.process.supervisor import own_folder
 from shoal.store import backup, formats, identity
-from shoal.store.base import StoreAway, closing, scan_all, update, upsert
+from shoal.store.base import Record, StoreAway, closing, scan_all, update, upsert
 from shoal.store.sound import scan_sound
 from shoal.upgrade import migrations, procedure
 from tests.store.test_backup import lone_coordinator, shoal_store
@@ -126,7 +128,8 @@ def test_it_keeps_every_record_and_shuts_out_a_release_that_slept(site, monkeypa
     served = site.served()
     found = identity.decode(served[identity.KEY])
     assert found == replace(identity.decode(site.records[identity.KEY]), format=formats.FORMAT)
-    assert served == site.records | {identity.KEY: served[identity.KEY]}
+    assert served == site.records | {key: served[key] for key in (identity.KEY, pages.HEAD)}
+    assert pages.page_of(Record(served[pages.HEAD], 0)).entries == (Entry(KeyEnded("mallory"), stamp=1),)
     assert "has this release's format" in site.upgrade().output and site.served() == served
 
 
