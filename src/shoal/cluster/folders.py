@@ -9,11 +9,9 @@ import os
 import shutil
 from pathlib import Path
 
-from shoal.cluster.endings.folder import NAME as LOG_NAME
-from shoal.cluster.state import EARLIER_SAVED_NAME, SAVED_NAME
 from shoal.errors import BadInput
 from shoal.store.formats import FORMAT, NEEDS
-from shoal.system.durable import free_name, sync_names, write_whole
+from shoal.system.durable import sync_names, write_whole
 
 LOCK, _DRAFT = "owner.lock", "owner.lock.partial"
 UPGRADE_LOCK = "upgrade.lock"  # For a member's folder, which has another owner during an upgrade.
@@ -44,15 +42,6 @@ def has_upgrade_at_work(folder: Path) -> bool:
 def refuse_later(folder: Path) -> None:
     if format_of(folder) > FORMAT:
         raise BadInput(f"a later release of Shoal has upgraded {folder}: install that release")
-
-
-def set_aside_stale_log(folder: Path) -> None:
-    """After going back to a release without a log. Its lifts would undo that one's later bans."""
-    if not is_fenced(folder) and (folder / SAVED_NAME).exists() and (folder / EARLIER_SAVED_NAME).exists():
-        if (log := folder / LOG_NAME).exists():
-            log.rename(free_name(folder / f"replaced-{LOG_NAME}"))
-        (folder / SAVED_NAME).unlink()
-        sync_names(folder)
 
 
 def fence(folder: Path) -> None:

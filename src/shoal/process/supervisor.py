@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import IO
 
 from shoal.cluster import folders
+from shoal.cluster.endings.folder import Folder
 from shoal.cluster.legacy import upgrade_seals
 from shoal.cluster.library import Library
 from shoal.cluster.stores import EMBEDDED_NAME, open_store, take_bootstrap, tidy_embedded
@@ -274,7 +275,7 @@ def own_folder(folder: Path) -> Iterator[IO[str]]:
     with owner, lock:
         if not (_take(owner, 0) and _take(lock, ORPHANS_TIMEOUT_S)):
             raise BadInput(f"{folder} is in use: Shoal is already running on it")
-        folders.set_aside_stale_log(folder)
+        Folder(folder).set_aside_if_stale()
         yield lock
 
 

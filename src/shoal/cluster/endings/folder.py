@@ -15,10 +15,12 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.cluster import folders
 from shoal.cluster.endings import legacy
 from shoal.cluster.endings.entries import SPARE_S, Entry, Latest
+from shoal.cluster.state import EARLIER_SAVED_NAME, SAVED_NAME
 from shoal.store import summed
-from shoal.system.durable import make_folder, sync_names, write_private
+from shoal.system.durable import free_name, make_folder, sync_names, write_private
 
 NAME = "ended"
 LASTING = "lasting"
@@ -88,6 +90,15 @@ class Folder:
             self.note(latest)
             for path in read:
                 path.unlink()
+
+    def set_aside_if_stale(self) -> None:
+        """After going back to a release without a log. Its lifts would undo that one's later bans."""
+        own, earlier = self._home / SAVED_NAME, self._home / EARLIER_SAVED_NAME
+        if own.exists() and earlier.exists() and not folders.is_fenced(self._home):
+            if self.path.exists():
+                self.path.rename(free_name(self._home / f"replaced-{NAME}"))
+            own.unlink()
+            sync_names(self._home)
 
     def _read_all(self, pattern: str) -> Iterator[Entry]:
         """It looks again, since a compaction may have moved entries meanwhile."""
