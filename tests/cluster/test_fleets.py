@@ -7,6 +7,7 @@ import aiohttp
 import pytest
 from openai import AsyncOpenAI
 
+from shoal.config.settings import load_settings
 from shoal.deploy.local import SHOAL, ProcessGroup
 from shoal.model.toy import make_toy
 from shoal.wire import messages
@@ -78,14 +79,14 @@ async def test_a_job_and_a_batch_run_where_their_model_is_and_are_seen_from_anyw
 
 
 async def test_the_status_shows_each_fleet_and_a_publish_must_say_which_it_is_for(cluster):
-    await status_when(cluster.url, lambda status: [each["devices"] for each in status["fleets"]] == [2, 2])
+    await status_when(cluster.url, lambda status: [each["devices"] for each in status["fleets"]] == [2, 2, 0])
     shown = await asyncio.to_thread(shoal, "status", "--url", cluster.url, "--fleet", "model-2")
     assert "of the fleet model-2" in shown and all(name in shown for name in NAMES)
     publish = "model", "publish", cluster.model_dirs[1], "--url", cluster.url
     assert "--fleet" in await asyncio.to_thread(shoal, *publish, check=False)
     assert "is serving" in await asyncio.to_thread(shoal, *publish, "--fleet", "model-2")
     fleets = (await status_when(cluster.url))["fleets"]
-    assert len({each["serving"] for each in fleets}) == 2
+    assert len({each["serving"] for each in fleets[:2]}) == 2
 
 
 async def test_a_device_that_dials_one_fleets_dispatcher_for_another_is_refused(cluster):
@@ -105,6 +106,19 @@ def test_several_models_cannot_share_one_front_url(cluster, tmp_path):
     models = [word for folder in cluster.model_dirs for word in ("--model", folder)]
     said = shoal("up", "--dir", tmp_path, *models, "--set", "front_url=http://127.0.0.1:1", check=False)
     assert "can't share one `front_url`" in said
+
+
+async def test_one_fleet_serves_while_the_other_is_stopped(cluster):
+    members = load_settings(cluster.folder / "c0" / "shoal.toml").store_members
+    assert len({load_settings(cluster.folder / name / "shoal.toml").fleet for name in members}) == 3
+    await cluster.kill(cluster.coordinators[1])
+    try:
+        async with asyncio.timeout(TIMEOUT_S):  # Its id needs the store, which may first elect a primary.
+            while (await post(cluster.url, chat_body(3), {"Idempotency-Key": "alone"}))[0] != 200:
+                await asyncio.sleep(0.2)
+    finally:
+        cluster.restart(cluster.coordinators[1])
+    await status_when(cluster.urls[1], lambda status: status["devices"] == 2, ready=True)
 
 
 async def test_a_closed_fleet_takes_only_invited_devices_and_its_invitation_is_no_key_for_chats(up, tmp_path):

@@ -28,6 +28,7 @@ from shoal.cli.resuming import (
     read_choices,
 )
 from shoal.config.ports import check_free
+from shoal.config.settings import STORE_MEMBERS, load_settings
 from shoal.deploy.local import (
     LocalCoordinator,
     ProcessGroup,
@@ -50,6 +51,7 @@ DEFAULT_WORKERS = 8
 # From here a real model gets two engines and two dispatchers. More would only run from colder caches.
 CORES_FOR_TWO = 8
 DRAIN_S = 2.0
+ONLY_A_MEMBER = {"fleet": "store", "roles": []}  # The store's third, beside two fleets.
 WATCH_S = 0.2
 
 
@@ -63,6 +65,16 @@ class Wishes:
     models: Sequence[str] = ()
     settings: dict[str, Any] = field(default_factory=dict)
     fails_jobs: bool = False  # If an upgrade of the folder needs that.
+
+
+def _entry(coordinator: LocalCoordinator) -> dict[str, Any]:
+    return {
+        "url": coordinator.url,
+        "fleet": coordinator.settings.fleet,
+        "pgid": coordinator.pgid,
+        "dir": str(coordinator.settings.dir),
+        "command": coordinator.command,
+    }
 
 
 class LoopbackCluster:
@@ -98,6 +110,10 @@ class LoopbackCluster:
     def workers(self) -> list[ProcessGroup]:
         return [worker for fleet in self._fleets for worker in fleet.workers]
 
+    @property
+    def _serving(self) -> list[LocalCoordinator]:
+        return [coordinator for fleet in self._fleets for coordinator in fleet.coordinators]
+
     async def start(self) -> None:
         """Returns when the workers have their slices, every front answers, and cluster.json is written."""
         self._index_file.unlink(missing_ok=True)
@@ -121,7 +137,7 @@ class LoopbackCluster:
             await fleet.settle()
         if len(self._fleets) > 1:
             await wait_for_status(
-                [each.url for each in self.coordinators], self._knows_all_fleets, self.coordinators
+                [each.url for each in self._serving], self._knows_all_fleets, self.coordinators
             )
         self._write_index()
 
@@ -224,16 +240,19 @@ class LoopbackCluster:
             for index in range(len(self._models))
             for _ in range(self._choices.coordinators)
         ]
+        members = self._store_members(count)
+        if f"c{count}" in members:
+            overrides.append(overrides[0] | ONLY_A_MEMBER)
         for values in overrides:
             values.pop("port", None)
         port = common.get("port") if self._wishes.port is None else self._wishes.port
         if port != 0:
             overrides[0]["port"] = port or DEFAULT_PORT
-        last = last_ports(self._folder, [f"c{index}" for index in range(count)])
+        last = last_ports(self._folder, [f"c{index}" for index in range(len(overrides))])
         if port is not None:
             last[0].pop("port", None)
         overrides = [values | ports for values, ports in zip(overrides, last, strict=True)]
-        plan = plan_cluster(self._folder, overrides)
+        plan = plan_cluster(self._folder, overrides, members)
         for settings in plan:
             check_free(settings.listen, [settings.port, *settings.ports])
         secret = last_secret(plan, self._folder / "admin.key")
@@ -244,6 +263,14 @@ class LoopbackCluster:
             write_private(self._folder / KEY_NAME, self.key)
         keep_earlier_settings(plan)
         return [LocalCoordinator(settings, secret.text()) for settings in plan]
+
+    def _store_members(self, count: int) -> list[str]:
+        """Each is of another fleet, so that the store outlives any one. A folder keeps those that it has."""
+        if len(self._models) == 1 or "store_uri" in self._wishes.settings:
+            return []
+        for config in sorted(self._folder.glob("c[0-9]*/shoal.toml")):
+            return list(load_settings(config).store_members)
+        return [f"c{index}" for index in range(0, count + 1, self._choices.coordinators)][:STORE_MEMBERS]
 
     def _knows_all_fleets(self, status: dict[str, Any]) -> bool:
         return sum(bool(each["serving"] and each["reached"]) for each in status["fleets"]) >= len(
@@ -270,16 +297,8 @@ class LoopbackCluster:
         index = {
             "model_dir": self._choices.model_dir,
             "model_dirs": self._choices.model_dirs,
-            "coordinators": [
-                {
-                    "url": each.url,
-                    "fleet": each.settings.fleet,
-                    "pgid": each.pgid,
-                    "dir": str(each.settings.dir),
-                    "command": each.command,
-                }
-                for each in self.coordinators
-            ],
+            "coordinators": list(map(_entry, self._serving)),
+            "other_members": list(map(_entry, self.coordinators[len(self._serving) :])),
             "workers": [
                 {
                     "id": load_identity(folder).id,
