@@ -4,9 +4,11 @@ All but `scan` and `peek` are linearizable. A write is acknowledged once it is o
 After about 7 s a call raises `StoreAway`, and a write may then have happened, or happen later.
 """
 
+import asyncio
 import contextlib
+import itertools
 import secrets
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from shoal.errors import BadInput
@@ -114,6 +116,14 @@ async def upsert(store: Store, key: str, change: Callable[[bytes], bytes]) -> No
         record = await store.get(key) or await store.put_if_absent(key, b"")
         if await store.cas(key, record.edition, change(record.value)):
             return
+
+
+async def for_all(keys: Iterable[str], call: Callable[[str], Awaitable[None]]) -> None:
+    """Many at a time, so that their calls share the store's rounds."""
+    waiting = iter(keys)
+    while some := list(itertools.islice(waiting, MAX_PAGE)):
+        for failure in filter(None, await asyncio.gather(*map(call, some), return_exceptions=True)):
+            raise failure
 
 
 def first_edition() -> int:

@@ -23,7 +23,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from shoal.store import election, keys, summed
-from shoal.store.base import Store, scan_all, update
+from shoal.store.base import Store, for_all, scan_all, update
 from shoal.store.formats import FIRST, FORMAT
 from shoal.system.disk import Disk
 from shoal.system.durable import write_whole
@@ -208,15 +208,18 @@ async def set_back(
 
 async def settle(store: Store) -> None:
     """Takes the steps that are owed. Any number may do so at once, and be killed at any point."""
+
+    async def change_one(key: str) -> None:
+        while (record := await store.get(key)) and (changed := changes[key](record.value)) != record.value:
+            # Once another has finished, this may be a key that the operator has reinstated.
+            if await store.get(KEY) != owing or await store.cas(key, record.edition, changed):
+                break
+
     while (owing := await store.get(KEY)) and (identity := decode(owing.value)).owed:
         suspend: Callable[[bytes], bytes] = partial(keys.suspended, rollback=identity.id)
         changes = {key: suspend async for key, _ in scan_all(store, keys.PREFIX)}
         changes |= dict.fromkeys(await election.all_keys(store), election.leapt)
-        for key, change in changes.items():
-            while (record := await store.get(key)) and (changed := change(record.value)) != record.value:
-                # Once another has finished, this may be a key that the operator has reinstated.
-                if await store.get(KEY) != owing or await store.cas(key, record.edition, changed):
-                    break
+        await for_all(changes, change_one)
         await store.cas(KEY, owing.edition, encode(replace(identity, owed=False)))
 
 

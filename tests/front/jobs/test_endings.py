@@ -1,6 +1,7 @@
 """What its owner has cancelled or deleted stays so, through a restore and a late write."""
 
 import asyncio
+import json
 import time
 
 import msgspec
@@ -11,12 +12,13 @@ from msgspec.structs import replace
 from shoal.cluster.endings import awaited, effects
 from shoal.cluster.state import STATE_KEY
 from shoal.front.accounts.keys import Account
-from shoal.front.jobs import objects
+from shoal.front.jobs import objects, pausing
 from shoal.front.jobs.records import ResponseJob
 from shoal.front.jobs.storage import HEADS, PARTS, Storage
 from shoal.steward.planner import FIRST_STATE
 from shoal.store import identity
 from shoal.store.base import upsert
+from shoal.version import __version__
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, sweep_after
 from tests.front.jobs.test_passing_states import set_clocks
 from tests.store.fakes import MemoryStore
@@ -60,6 +62,21 @@ async def test_a_deleted_result_stays_deleted_after_a_restore(rig, here, there):
     with pytest.raises(openai.NotFoundError):
         await there.files.content(batch.output_file_id)
     assert (await there.files.content(batch.error_file_id)).content
+
+
+async def test_the_lines_of_a_batch_that_a_restore_reopens_keep_their_seeds(rig, here):
+    async def seeds():
+        done = await once(here.batches.retrieve, batch.id, "completed")
+        found = (await here.files.content(done.output_file_id)).text.splitlines()
+        return {each["id"]: each["response"]["body"]["shoal"]["seed"] for each in map(json.loads, found)}
+
+    await rig.store.real.put_if_absent(pausing.KEY, __version__.encode())
+    batch = await submit(here, jsonl([line("a"), line("b")]))
+    backup = [each for each in await rig.store.real.scan("jobs/") if each[0] != pausing.KEY]
+    await rig.store.real.delete(pausing.KEY)
+    first = await seeds()
+    await restore(rig, backup)
+    assert await seeds() == first and len(set(first.values())) == 2
 
 
 async def test_a_deleted_result_takes_no_room_after_a_restore(rig, here):
