@@ -33,6 +33,7 @@ class Fronts:
     def __init__(self):
         self.script = []  # For each new request id, a reply or an error.
         self.jobs, self.inputs, self.deleted, self.paths = {}, [], set(), []
+        self.models, self.asked = [], []  # Those that are listed, and the one of each new request.
         self.key, self.unfit_port = "", None
         self.stray_404 = None  # A body that every fetch gets.
         self.go_on, self.accepting = asyncio.Event(), asyncio.Event()
@@ -48,6 +49,7 @@ class Fronts:
             return web.json_response({"id": "stand-in"})
         if id not in self.jobs:
             self.jobs[id] = self.script.pop(0)
+            self.asked.append((await request.json()).get("model"))
             self.inputs.append([each["content"] for each in (await request.json())["input"]])
         await self.accepting.wait()
         if "error" in self.jobs[id]:
@@ -80,6 +82,9 @@ class Fronts:
     async def directory(self, request):
         return web.json_response({"coordinators": self.urls, "cluster": "ours"})
 
+    async def list_models(self, request):
+        return web.json_response({"data": [{"id": name} for name in self.models]})
+
     async def allow(self, request, response):
         self.paths.append(request.path)
         allowed = {"Origin": "*", "Methods": "*", "Headers": "Authorization, *"}
@@ -89,7 +94,7 @@ class Fronts:
         app, job = web.Application(), "/v1/responses/{id}"
         app.add_routes([web.post("/v1/responses", self.create), web.get("/v1/directory", self.directory)])
         app.add_routes([web.get(job, self.fetch), web.delete(job, self.delete), *pages.routes()])
-        app.add_routes([web.options("/v1/{any:.+}", self.directory)])
+        app.add_routes([web.options("/v1/{any:.+}", self.directory), web.get("/v1/models", self.list_models)])
         app.on_response_prepare.append(self.allow)
         return Server(app)
 

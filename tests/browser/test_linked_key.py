@@ -61,3 +61,14 @@ async def test_a_links_key_replaces_only_one_that_the_cluster_refuses(up, phone)
         await page.goto(f"{cluster.url}/chat#key=a_strangers")
     await says_hello(page)
     assert await page.evaluate(has_key, cluster.key)
+
+
+async def test_no_old_link_shuts_a_lending_tab_out(up, phone):
+    cluster = up("--workers", 0, private=True)
+    lender = await phone.new_page()
+    for key in cluster.key, "from_before_a_rotation":
+        await lender.goto(f"{cluster.url}/#key={key}")
+        await lender.wait_for_url(f"{cluster.url}/")
+    await lender.click("text=Lend this device")
+    await lender.click("#start")
+    await shows(lender, "main", re.compile(r"Serving \d+ slice"))

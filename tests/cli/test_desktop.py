@@ -15,7 +15,7 @@ from shoal.cli.traffic_cap import FILE_NAME as CAP_NAME
 from shoal.cli.traffic_cap import keep_cap, kept_cap_bytes
 from shoal.errors import BadInput
 from shoal.worker import control, login_service
-from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_key
+from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_keys
 from tests.clusters import chat, chat_body, status_when
 
 GOOD = Choices("https://shoal.example.org/join#key=secret", "1 MB", "50gb")
@@ -28,9 +28,9 @@ def test_the_key_of_a_link_is_kept_privately_and_for_that_cluster_alone(tmp_path
     assert stat.S_IMODE((tmp_path / CLUSTER_KEY_NAME).stat().st_mode) == 0o600
     assert kept_cap_bytes(tmp_path) == 50 * 10**9
     choices.save(tmp_path, msgspec.structs.replace(kept, monthly_traffic="None"))
-    assert (kept_cluster_key(tmp_path, None), kept_cap_bytes(tmp_path)) == ("secret", None)
+    assert (kept_cluster_keys(tmp_path, None), kept_cap_bytes(tmp_path)) == (["secret"], None)
     choices.save(tmp_path, msgspec.structs.replace(kept, link="https://other.example.org"))
-    assert kept_cluster_key(tmp_path, None) is None
+    assert kept_cluster_keys(tmp_path, None) == []
 
 
 def test_one_clusters_authority_is_not_trusted_for_the_next(tmp_path):
@@ -176,7 +176,7 @@ def test_a_key_is_dropped_for_another_cluster_even_if_the_cap_is_lost(tmp_path):
     choices.save(tmp_path, GOOD)
     (tmp_path / CAP_NAME).unlink()
     choices.save(tmp_path, Choices("https://other.example.org", "1MB", "none"))
-    assert kept_cluster_key(tmp_path, None) is None
+    assert kept_cluster_keys(tmp_path, None) == []
 
 
 def test_the_keeper_notices_an_edited_cap(tmp_path):

@@ -100,6 +100,33 @@ async def test_a_device_needs_the_link_once_and_never_sends_its_key(cluster, tmp
         assert cluster.key.encode() not in sent and cluster.key not in far.log.read_text()
 
 
+async def test_no_other_link_takes_a_working_key_away(cluster, tmp_path):
+    async with tunnel(cluster.url) as (url, _):
+        for given in f"{url}/join#key={cluster.key}", f"{url}/join#key=an-old-one", url:
+            with worker(given, tmp_path / "far") as far:
+                await status_when(cluster.url, lambda now: now["devices"] == 2)
+                refused = await run(
+                    *SHOAL, "worker", f"{url}#key=another", "--budget=20MB", "--dir", tmp_path / "far"
+                )
+                assert "another worker is using" in refused.stderr
+                await far.stop()
+            await status_when(cluster.url, lambda now: now["devices"] == 1)
+
+
+async def test_a_proxy_on_loopback_gets_nothing_from_the_owners_commands(cluster, tmp_path, monkeypatch):
+    """It may lead to another machine's loopback."""
+    async with tunnel(cluster.url) as (proxy, sent):
+        with monkeypatch.context() as proxied:
+            proxied.setenv("http_proxy", proxy)
+            proxied.setenv("no_proxy", "")
+            assert not (await run(*SHOAL, "chat", "--url", cluster.url, "--max-tokens", "2", "hi")).returncode
+            with worker(cluster.url, tmp_path / "own") as own:
+                await status_when(cluster.url, lambda now: now["devices"] == 2)
+                await own.stop()
+        await status_when(cluster.url, lambda now: now["devices"] == 1)
+        assert not sent
+
+
 async def test_the_owners_commands_and_the_printed_lines_need_nothing_copied(cluster):
     expected = cluster.expected(chat_body(1)).text
     for url in cluster.url, cluster.url.replace("127.0.0.1", "localhost"):

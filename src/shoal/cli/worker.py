@@ -33,7 +33,7 @@ from shoal.worker.cpu import lower_priority
 from shoal.worker.giving_way import GivingWay, meter_for
 from shoal.worker.gpu_choice import choose_gpu
 from shoal.worker.hours import Hours
-from shoal.worker.identity import FILE_NAME, Identity, await_identity, kept_cluster_key, load_identity
+from shoal.worker.identity import FILE_NAME, Identity, await_identity, kept_cluster_keys, load_identity
 from shoal.worker.lending import Lending, Terms, advice_to_move
 from shoal.worker.machine import get_json
 from shoal.worker.memory import has_run
@@ -230,7 +230,7 @@ def command(
         giving_way=giving_way,
         ca=ca,
         fleet=fleet,
-        cluster_key=kept_cluster_key(folder, next(filter(None, map(linked_key, urls)), None)),
+        cluster_keys=kept_cluster_keys(folder, next(filter(None, map(linked_key, urls)), None)),
     )
     if install_service:
         client_context(ca)  # A bad file is refused before an earlier service is replaced.

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import itertools
+import random
 import socket
 from collections.abc import Callable, Iterator
 from functools import lru_cache
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import aiohttp
 from aiohttp import web
@@ -16,7 +17,7 @@ from shoal.ingress.fair_queue import has_room
 from shoal.ingress.forwarding import Forwarding
 from shoal.ingress.strangers import Stranger, Visit
 from shoal.model.slice_store import SliceStore
-from shoal.origin.slice_routes import FILE, proxy_to_stranger, send_to_stranger
+from shoal.origin.slice_routes import CORS, FILE, proxy_to_stranger, send_to_stranger
 from shoal.process.role import Role
 from shoal.system.addresses import Address, block_of
 from shoal.wire.cluster_map import Process
@@ -68,10 +69,21 @@ class Relay:
         path = library.files / name
         if not (is_slice and path.exists()) and (library.retired / name).exists():
             is_slice, path = True, library.retired_file(name) or path
+        if not is_slice and (elsewhere := self._next_fleet(name, request.query.getall("asked", []))):
+            return web.Response(status=307, headers=CORS | {"Location": elsewhere})
         if not (is_slice and store_url) or path.exists():
             return send_to_stranger(request, path, is_slice, self._role.bans)
         with self._place(Visit.of(request)):
             return await proxy_to_stranger(request, SliceStore(store_url), self._role.bans)
+
+    def _next_fleet(self, name: str, asked: list[str]) -> str | None:
+        """A device may need another fleet's slice to claim its work there. Each fleet is asked in turn."""
+        asked = [*asked, self._role.settings.fleet]
+        for fleet in self._role.fleets:
+            heard = [each for each in fleet.entrances if each.coordinator in self._role.neighbours]
+            if heard and fleet.name not in asked:
+                return f"{random.choice(heard).url}/slices/{name}?{urlencode({'asked': asked}, doseq=True)}"
+        return None
 
     def _read_slices(self, version: str) -> set[str]:
         return set(self._role.library.model(version).manifest.slices_by_hash())

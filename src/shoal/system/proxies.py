@@ -31,6 +31,13 @@ def proxy_for(url: str) -> str | None:
     return proxy
 
 
+def exempt_loopback(url: str) -> None:
+    """For a process that knows `url` to be this machine's. A proxy on loopback may lead to another's."""
+    if getproxies().get(urlsplit(url).scheme) and not proxy_bypass(urlsplit(url).netloc):
+        exempt = getproxies().get("no"), urlsplit(url).hostname, "localhost,127.0.0.0/8,::1"
+        os.environ["no_proxy"] = ",".join(filter(None, exempt))
+
+
 def _is_in_exempt_network(host: str) -> bool:
     """curl reads networks in `no_proxy`, such as 10.0.0.0/8, and Python does not."""
     for entry in re.split(r"[,\s]+", getproxies().get("no", "")):

@@ -2,6 +2,7 @@
 
 import hashlib
 import hmac
+from collections.abc import Sequence
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -26,6 +27,7 @@ class Credentials:
         self.public_key = self._key.public_key().public_bytes_raw().hex()
         self.attestation: Attestation | None = None
         self.cluster_key: str | None = None
+        self.kept_keys: Sequence[str] = ()  # Any of them may be the right one.
 
     @property
     def id(self) -> str:
@@ -43,6 +45,15 @@ class Credentials:
         """It covers what was dialled, so a cluster that passes on another's challenge gains nothing."""
         signed = self._key.sign(_statement(url, relay, challenge)).hex()
         return Signature(signed, relay, admission(self.cluster_key, signed) if self.cluster_key else None)
+
+    def pass_over(self, refused: str | None) -> bool:
+        """Turns to the next of its kept keys. False if that was the last, and it begins anew."""
+        if refused not in self.kept_keys:
+            return False
+        index = self.kept_keys.index(refused) + 1
+        if refused == self.cluster_key:  # Or another connection has been refused first.
+            self.cluster_key = self.kept_keys[index % len(self.kept_keys)]
+        return index < len(self.kept_keys)
 
     def ask_for_key(self, url: str, device: str, nonce: str) -> KeyRequest:
         """`url` must be the volunteer's own choice. Send it there alone: whoever has it can get the key."""

@@ -15,6 +15,8 @@ import struct
 import sys
 from collections.abc import AsyncIterator
 
+from shoal.system.proxies import exempt_loopback
+
 TIMEOUT_S = 5.0
 INVITATION = "/join"  # After a closed coordinator's URL.
 _CALLER = struct.Struct("iII")  # Its process, user and group.
@@ -39,13 +41,18 @@ async def offering(key: str, url: str) -> AsyncIterator[None]:
 
 
 async def ask_for(url: str) -> str | None:
-    """None unless a coordinator of this user's runs at that URL on this machine, and offers a key."""
+    """None unless a coordinator of this user's runs at that URL on this machine, and offers a key.
+
+    From then on, no proxy carries this process's requests there.
+    """
     if sys.platform == "linux":  # No other system runs coordinators.
         with contextlib.suppress(OSError, UnicodeError):
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await _connect(_socket_name(url))
                 with contextlib.closing(writer):
-                    return (await reader.readline()).decode() or None
+                    if key := (await reader.readline()).decode():
+                        exempt_loopback(url)
+                        return key
     return None
 
 

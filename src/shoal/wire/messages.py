@@ -9,6 +9,7 @@ PROTOCOL = 2
 MAX_SLICES = 4096
 MAX_NAME_CHARS = 64
 ID_CHARS = 24
+KEYLESS = "this cluster is private, or its fleet closed. Use the link from `shoal up` or from its operator"
 TOO_OLD_RETRY_S = 300.0  # Until a worker that is too old tries that dispatcher again.
 
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]

@@ -180,10 +180,11 @@ class Worker:
                 is_stranger=shuns,
                 compacts=self._compacts,
             )
+            key = self._credentials.cluster_key
             await self._converse(url, line)
             self._stirred.set()
             failures = 0 if line.welcomed and not line.refusal else failures + 1
-            await self._host.sleep(self._heed(line.refusal) + self._backoff_s(failures))
+            await self._host.sleep(self._heed(line.refusal, key) + self._backoff_s(failures))
             if url not in self.assignment.dispatchers:
                 del self._keepers[url]
                 return
@@ -253,8 +254,10 @@ class Worker:
             return False
         return any(self.lines[other].welcomed for other in self.assignment.dispatchers if other in self.lines)
 
-    def _heed(self, refusal: messages.Refusal | None) -> float:
-        if refusal is None:
+    def _heed(self, refusal: messages.Refusal | None, cluster_key: str | None) -> float:
+        if refusal is None or (
+            refusal.reason == messages.KEYLESS and self._credentials.pass_over(cluster_key)
+        ):
             return 0.0
         self.trouble = refusal.reason
         if refusal.upgrade_to:

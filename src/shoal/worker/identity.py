@@ -85,12 +85,17 @@ def await_identity(folder: Path, device: str | None, say: Callable[[str], None])
         time.sleep(LOOK_EVERY_S)
 
 
-def kept_cluster_key(folder: Path, given: str | None) -> str | None:
-    """A private cluster's key is kept, so that a service needs none in its command, which others can see."""
+def kept_cluster_keys(folder: Path, given: str | None) -> list[str]:
+    """The newest first. They are kept so that a service needs none in its command, which others can see.
+
+    No link takes another's key away, since it may be old, damaged or another cluster's.
+    """
     path = folder / CLUSTER_KEY_NAME
+    kept = path.read_text(errors="replace").splitlines() if path.exists() else []
+    keys = list(dict.fromkeys(filter(None, [given, *map(str.strip, kept)])))
     if given:
-        write_private(path, given)
-    return path.read_text(errors="replace").strip() if path.exists() else None
+        write_private(path, "\n".join(keys))
+    return keys
 
 
 def load_identity(folder: Path) -> Identity:

@@ -5,7 +5,7 @@ import contextlib
 import gc
 import threading
 import time
-from collections.abc import Container, Coroutine, Iterator
+from collections.abc import Container, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from copy import deepcopy
 from dataclasses import dataclass, field
@@ -63,7 +63,7 @@ class Terms:
     on_battery: bool = False
     giving_way: GivingWay | None = None
     ca: Path | None = None
-    cluster_key: str | None = None  # For a private cluster that is not its owner's own, on this machine.
+    cluster_keys: Sequence[str] = ()  # For a private cluster that is not its owner's own, on this machine.
     fleet: str | None = None  # In place of the one that the cluster offers.
 
 
@@ -106,6 +106,7 @@ class Lending:
             most_cores,
             self._find_cluster_key,
         )
+        self._credentials.kept_keys = terms.cluster_keys
         self._machine.device, self._machine.wished_fleet = identity.id, terms.fleet or ""
         if not set(memory.urls) & set(terms.urls):  # It may be another cluster.
             memory.fronts, memory.elsewhere = [], []
@@ -125,6 +126,7 @@ class Lending:
 
     async def run(self) -> None:
         try:
+            await self._find_cluster_key()  # First, so that no proxy gets a request for its owner's cluster.
             await _race(
                 self._lend(),
                 self._display.show(),
@@ -306,7 +308,7 @@ class Lending:
             local_key.by_address(url) + end for end in (local_key.INVITATION, "") for url in self._terms.urls
         ]
         found = [await local_key.ask_for(url) for url in urls]
-        known = [*found, self._credentials.cluster_key, self._terms.cluster_key]
+        known = [*found, self._credentials.cluster_key, *self._terms.cluster_keys]
         self._credentials.cluster_key = next(filter(None, known), None)
         return self._credentials.cluster_key
 

@@ -15,7 +15,7 @@ from shoal.errors import BadInput
 from shoal.system.durable import make_folder, write_whole
 from shoal.system.texts import read_text
 from shoal.worker.budget import fit_budget
-from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_key
+from shoal.worker.identity import CLUSTER_KEY_NAME, kept_cluster_keys
 
 FILE_NAME, CA_NAME = "desktop.json", "ca.pem"
 BUDGET = ByteSize(least_bytes=10_000)
@@ -69,7 +69,7 @@ def save(folder: Path, typed: Choices) -> str:
             note = f"{CA_NAME} is now {aside.name}. If this link needs one, put it in {folder}."
     keep_cap(folder, typed.monthly_traffic)
     write_whole(folder / FILE_NAME, msgspec.json.encode(msgspec.structs.replace(typed, link=url)))
-    kept_cluster_key(folder, key)
+    kept_cluster_keys(folder, key)
     if not trusted.exists() and (aside := _set_aside(folder, url)).exists():
         aside.replace(trusted)
         return ""

@@ -45,8 +45,7 @@ def rebound(device: str) -> TurnedAway:
 
 
 def keyless(device: str) -> TurnedAway:
-    reason = "this cluster is private, or its fleet closed. Use the link from `shoal up` or from its operator"
-    return TurnedAway(device, "without the key", messages.Refusal(reason, BANNED_RETRY_S))
+    return TurnedAway(device, "without the key", messages.Refusal(messages.KEYLESS, BANNED_RETRY_S))
 
 
 class Venue(NamedTuple):

@@ -2,15 +2,22 @@
 
 import { recall, remember } from "./join/settings.js";
 
-/** It leaves the address at once, so that it is not copied or bookmarked with it. */
-function takeFromAddress() {
-  const [, key] = location.hash.match(/^#key=(\w+)$/) ?? [];
-  if (!key) return;
-  remember("linked-key", key);
-  history.replaceState(history.state, "", location.pathname + location.search);
+/** The newest first. Anybody can make a link, so none takes another's key away. Up to 0.4.0, only one was kept. */
+export const linkedKeys = () => recall("linked-keys") ?? [recall("linked-key")].filter(Boolean);
+
+export function forgetLinkedKey(key) {
+  remember("linked-keys", linkedKeys().filter((each) => each !== key));
+  remember("linked-key", null);
 }
 
-export const linkedKey = () => recall("linked-key");
+/** It leaves the address at once, so that it is not copied or bookmarked with it. A sentence's end may follow it. */
+function takeFromAddress() {
+  const [, key] = location.hash.match(/^#key=([\w.-]*\w)/) ?? [];
+  if (!key) return;
+  remember("linked-keys", [...new Set([key, ...linkedKeys()])]);
+  remember("is-link-spent", false);
+  history.replaceState(history.state, "", location.pathname + location.search);
+}
 
 takeFromAddress();
 addEventListener("hashchange", takeFromAddress);

@@ -1,5 +1,6 @@
 // The chats on this device, which all tabs share. Each change is one transaction, so tabs need no leader.
 //
+// A chat has its `model`, once one is chosen, and `wasOpen` once any of it was sent to one that is not closed.
 // A turn is a `question` and its reply, under [chat, index]:
 //   state       "open", and then for good "completed", "incomplete", "cancelled" or "failed". Only the last may be open.
 //   requestId   Stored before anything is sent, so that all tabs and visits ask for one job. A retry gets a new one.
@@ -7,6 +8,7 @@
 //   after       The number of the last event that `thinking` and `text` include. It only grows.
 //   keyEnd      The last characters of the key that it was accepted with. Another account's key can't reach it.
 //   sentWith    Until then, those of each send that may have made a job.
+//   writtenBy   The model that the cluster named with the reply. `model` is the one that was asked for.
 //   replaced    While a retry is open, the reply before it.
 // `discards` has the ids of responses that the cluster need no longer run or keep, each with its `keyEnd`.
 // One whose acceptance never arrived is under its `requestId`, and has its `sentWith`, its `input` and the time `at` which it was dropped.
@@ -15,6 +17,7 @@ const STORES = ["chats", "turns", "discards"];
 const TITLE_CHARACTERS = 80;
 
 export const changes = new EventTarget();
+export const isClosed = (model) => Boolean(model?.endsWith(":closed"));
 export const newId = () => crypto.getRandomValues(new BigUint64Array(2)).reduce((id, n) => id + n.toString(36), "");
 
 const otherTabs = new BroadcastChannel("shoal.chat");
@@ -95,15 +98,29 @@ export const discarded = async () => resultOf((await reading("discards")).getAll
 export const discardOf = async (id) => resultOf((await reading("discards")).get(id));
 export const forgetDiscard = (id) => write(({ discards }) => discards.delete(id));
 
-/** False if a reply still runs in that chat. */
-export function addTurn(chat, question, model) {
+/** The chat's record once a turn asks for that model. Those from before 0.4.1 say less than their turns. */
+function asking(stored, model, last) {
+  return { ...stored, model, wasOpen: stored.wasOpen || !isClosed(model) || Boolean(last && !isClosed(last.model)) };
+}
+
+/** False if a reply still runs in that chat, or `modelToAsk` gives null for the chat as it is stored now. */
+export function addTurn(chat, question, modelToAsk) {
   return publish(async ({ chats, turns }) => {
     const last = (await resultOf(turns.openCursor(within(chat), "prev")))?.value;
-    if (last?.state === "open") return false;
-    const title = last ? (await resultOf(chats.get(chat))).title : [...question].slice(0, TITLE_CHARACTERS).join("");
-    chats.put({ id: chat, title, at: Date.now() });
+    const stored = await resultOf(chats.get(chat));
+    const model = last?.state === "open" ? null : modelToAsk(chat, stored, last);
+    if (model === null) return false;
+    const title = last ? stored.title : [...question].slice(0, TITLE_CHARACTERS).join("");
+    chats.put(asking({ ...stored, id: chat, title, at: Date.now() }, model, last));
     turns.add(unanswered({ chat, index: last ? last.index + 1 : 0, question }, model));
     return true;
+  });
+}
+
+export function setModel(chat, model) {
+  return publish(async ({ chats }) => {
+    const stored = await resultOf(chats.get(chat));
+    if (stored) chats.put({ ...stored, model });
   });
 }
 
@@ -172,15 +189,22 @@ async function isLastAndEnded(turns, turn) {
   return stored && stored.state !== "open" && !(await resultOf(turns.count([turn.chat, turn.index + 1])));
 }
 
-export function retryTurn(turn, model) {
-  return publish(async ({ turns }) => {
-    if (await isLastAndEnded(turns, turn)) turns.put({ ...unanswered(turn, model), replaced: await current(turns, turn) });
+export function retryTurn(turn, modelToAsk) {
+  return publish(async ({ chats, turns }) => {
+    const stored = await resultOf(chats.get(turn.chat));
+    const model = (await isLastAndEnded(turns, turn)) ? modelToAsk(turn.chat, stored, turn) : null;
+    if (model === null) return;
+    chats.put(asking(stored, model, turn));
+    turns.put({ ...unanswered(turn, model), replaced: await current(turns, turn) });
   });
 }
 
 export function withdrawTurn(turn) {
-  return publish(async ({ turns }) => {
-    if (await isLastAndEnded(turns, turn)) turns.delete([turn.chat, turn.index]);
+  return publish(async ({ chats, turns }) => {
+    if (!(await isLastAndEnded(turns, turn))) return;
+    const stored = await resultOf(chats.get(turn.chat));
+    chats.put({ ...asking(stored, turn.model), model: stored.model ?? turn.model });
+    turns.delete([turn.chat, turn.index]);
   });
 }
 

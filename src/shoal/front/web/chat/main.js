@@ -1,12 +1,12 @@
 // The chat page. Controls change the history, and every tab draws what the history then has.
 
 import { recall, remember } from "../join/settings.js";
-import { linkedKey } from "../linked-key.js";
+import { forgetLinkedKey, linkedKeys } from "../linked-key.js";
 import { byId, OWN_URL, sleep } from "../page.js";
 import { learnFronts } from "./cluster.js";
 import { draftOf, dropDraft, keepDraft, ownDraft, sharedDraft, unsentChat } from "./drafts.js";
 import * as history from "./history.js";
-import { chosenModel, learnModels } from "./models.js";
+import { learnModels, modelToAsk, showModel } from "./models.js";
 import { collect, follow, sendDiscards } from "./replies.js";
 import * as view from "./view.js";
 
@@ -79,9 +79,11 @@ const refresh = oneAtATime(async () => {
   if (live) turns[turns.length - 1] = live.turn;
   else if (openTurn() && !document.hidden) startStreaming(openTurn());
   view.showChats(chats, chat);
+  showModel(chat, chats.find((each) => each.id === chat) ?? null, turns);
   view.showTurns(turns, live?.status);
   byId("send").textContent = openTurn() ? "Stop" : "Send";
   if (wasOpen && turns.length && !openTurn()) view.speakLastTurn();
+  if (wasOpen && !openTurn()) learnModels();
   if (!document.hidden) discardUnwanted();
 });
 
@@ -137,8 +139,7 @@ async function followAddress() {
 const send = oneAtATime(async () => {
   await opened;
   const [id, typed] = [chat, prompt.value];
-  if (!typed.trim() || !(await history.addTurn(id, typed.trimEnd(), chosenModel()))) return;
-  byId("failure").textContent = "";
+  if (!typed.trim() || !(await history.addTurn(id, typed.trimEnd(), modelToAsk))) return;
   dropDraft(id, typed);
   if (id === chat && prompt.value !== typed) keepDraft(id, prompt.value.replace(typed, ""));
   showPrompt(draftOf(chat));
@@ -159,13 +160,16 @@ function reconnect() {
   refresh();
 }
 
-/** Anybody can make a link, so its key never takes the place of one that works. */
+/** Anybody can make a link, so its key never takes the place of one that works. Each opening of a link counts once. */
 async function useLinkedKey() {
-  const [linked, own] = [linkedKey(), recall("key")];
-  if (!linked || linked === own) return false;
-  const isRefused = async (key) =>
-    (await fetch(`${OWN_URL}/v1/files/none`, { headers: { Authorization: `Bearer ${key}` } }).catch(() => null))?.status === 401;
-  if (own && (!(await isRefused(own)) || (await isRefused(linked)))) return false;
+  const [[linked], own] = [linkedKeys(), recall("key")];
+  if (!linked || recall("is-link-spent")) return false;
+  const statusOf = async (key) =>
+    (await fetch(`${OWN_URL}/v1/files/none`, { headers: { Authorization: `Bearer ${key}` } }).catch(() => null))?.status;
+  const ownStatus = own ? await statusOf(own) : 401;
+  if (!(ownStatus < 500)) return false; // The next visit asks again.
+  remember("is-link-spent", true);
+  if (ownStatus !== 401 || (own && (await statusOf(linked)) === 401)) return false;
   remember("key", linked);
   byId("key-dialog").close();
   return true;
@@ -190,7 +194,7 @@ const turnActions = {
   key: () => askForKey(""),
   retry(turn) {
     byId("turns").focus();
-    history.retryTurn(turn, chosenModel());
+    history.retryTurn(turn, modelToAsk);
   },
   edit(turn) {
     setPrompt([turn.question, prompt.value].filter(Boolean).join("\n"));
@@ -245,7 +249,10 @@ prompt.addEventListener("keydown", (event) => {
 byId("open-key").addEventListener("click", () => askForKey(""));
 byId("close-key").addEventListener("click", () => byId("key-dialog").close());
 byId("key-dialog").addEventListener("submit", () => {
-  remember("key", byId("key").value.trim());
+  const typed = byId("key").value.trim();
+  if (!typed) forgetLinkedKey(recall("key"));
+  remember("key", typed);
+  remember("is-link-spent", true);
   reconnect();
 });
 addEventListener("storage", (event) => {

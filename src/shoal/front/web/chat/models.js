@@ -1,36 +1,59 @@
-// The choice of a model. It is shown only where a cluster has several.
+// Each chat's model. The menu is shown only where there is a choice.
 
 import { recall, remember } from "../join/settings.js";
 import { byId, element } from "../page.js";
 import { ask } from "./cluster.js";
+import * as history from "./history.js";
 
-const CLOSED = ":closed";
 const menu = byId("model");
 const warning = byId("privacy").textContent;
+const ofUnsent = new Map(); // By chat. No other chat's or tab's choice changes what this tab has shown for it.
+let shown = {};
 
-/** Nothing until the user has chosen, which asks for the cluster's default. */
-export const chosenModel = () => recall("model") ?? undefined;
+const listed = () => recall("models") ?? [];
+const isDropped = (model) => Boolean(model && listed().length && !listed().includes(model));
 
-/** A choice that is no longer listed stays, or a chat that was for a closed fleet would go to an open one. */
-function show(listed) {
-  const names = [...new Set([...listed, chosenModel()].filter(Boolean))];
-  menu.replaceChildren(...names.map((name) => element("option", name)));
-  menu.value = chosenModel() ?? names[0];
+/** Nothing where the cluster has one model. `stored` is the chat's record, and `last` its last turn, if it has those. */
+function modelOf(id, stored, last) {
+  if (!stored && !ofUnsent.has(id)) ofUnsent.set(id, recall("model"));
+  const chosen = stored ? (stored.model ?? last?.model) : ofUnsent.get(id);
+  if (chosen || listed().length < 2) return chosen ?? undefined;
+  return listed().find((name) => name === last?.writtenBy?.split("/").at(-1) || name === last?.writtenBy) ?? listed()[0];
+}
+
+/** For a new turn. Null for a model that is no longer listed, since the cluster might let another one answer. */
+export function modelToAsk(id, stored, last) {
+  const model = modelOf(id, stored, last);
+  byId("failure").textContent = isDropped(model) ? `The cluster no longer serves ${model}. Choose another model.` : "";
+  return isDropped(model) ? null : model;
+}
+
+export function showModel(id = shown.id, stored = shown.stored, turns = shown.turns) {
+  shown = { id, stored, turns };
+  if (!id) return;
+  const model = modelOf(id, stored, turns.at(-1));
+  const names = [...new Set([...listed(), model].filter(Boolean))];
+  const labels = names.map((name) => (isDropped(name) ? `${name} (no longer served)` : name));
+  if (String(labels) !== String([...menu.options].map((option) => option.text))) { // Drawing would close it.
+    menu.replaceChildren(...names.map((value, at) => Object.assign(element("option", labels[at]), { value })));
+  }
+  menu.value = model ?? names[0];
   menu.hidden = names.length < 2;
-  byId("privacy").textContent = menu.value.endsWith(CLOSED) ? "Only invited devices work on this chat." : warning;
+  const wasOpen = stored?.wasOpen || turns.some((turn) => !history.isClosed(turn.model));
+  const ifClosed = wasOpen ? "Not private: strangers' devices may have seen earlier messages of this chat." : "Only invited devices work on this chat.";
+  byId("privacy").textContent = history.isClosed(model) ? ifClosed : warning;
 }
 
 export function learnModels() {
   ask("/v1/models").then(({ data }) => {
     const names = data.map((each) => each.id);
     remember("models", names.filter((name) => !names.includes(name.split("/").at(-1)) || !name.includes("/")));
-    show(recall("models"));
+    showModel();
   }, console.warn);
 }
 
 menu.addEventListener("change", () => {
-  remember("model", menu.value);
-  show(recall("models") ?? []);
+  if (!shown.stored) remember("model", menu.value); // New chats begin with it.
+  ofUnsent.set(shown.id, menu.value);
+  history.setModel(shown.id, menu.value);
 });
-addEventListener("storage", ({ key }) => key === "shoal.model" && show(recall("models") ?? []));
-show(recall("models") ?? []);

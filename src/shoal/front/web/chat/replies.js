@@ -36,11 +36,11 @@ function describeWait(comment) {
   return [`Place ${place} in line`, rest.replace(/^waiting in line(, )?/, "")].filter(Boolean).join(", ");
 }
 
-function endingOf({ status, output, error, system_fingerprint: version, shoal }) {
+function endingOf({ status, output, error, model: writtenBy, system_fingerprint: version, shoal }) {
   if (!output.length) return { state: status, problem: error ? explain(error) : "" };
   const parts = output.flatMap((item) => item.content ?? []);
   const joined = (type) => parts.map((part) => (part.type === type ? part.text : "")).join("");
-  return { state: status, thinking: joined("reasoning_text"), text: joined("output_text"), version, digest: shoal.logits_digest };
+  return { state: status, thinking: joined("reasoning_text"), text: joined("output_text"), writtenBy, version, digest: shoal.logits_digest };
 }
 
 const fail = (turn, refusal) => history.endTurn(turn, { state: "failed", problem: explain(refusal) });
@@ -77,6 +77,7 @@ async function stream(front, turn, signal, onChange) {
       if (event.type === "error") throw new Refusal(event.error);
       if (LAST_EVENTS.includes(event.type)) return event.response;
       turn.after = event.sequence_number;
+      turn.writtenBy = event.response?.model ?? turn.writtenBy;
       if (!(event.type in DELTAS)) continue;
       turn[DELTAS[event.type]] += event.delta;
       onChange({});

@@ -33,12 +33,13 @@ export function speakLastTurn() {
 
 function noteOf({ lostRetry, ...turn }, wait) {
   if (lostRetry) return [`${lostRetry} This is the earlier reply · ${noteOf(turn)[0]}`, "warn"];
-  const proof = `version ${turn.version?.slice(0, 8)} · digest ${turn.digest?.slice(0, 8)}`;
+  const by = (turn.writtenBy ?? turn.model) ? `${turn.writtenBy ?? turn.model} · ` : "";
+  const proof = `${by}version ${turn.version?.slice(0, 8)} · digest ${turn.digest?.slice(0, 8)}`;
   if (turn.state === "completed") return [proof, "muted"];
   if (turn.state === "incomplete") return [`Cut off at its length limit · ${proof}`, "warn"];
-  if (turn.state === "cancelled") return ["Stopped.", "warn"];
+  if (turn.state === "cancelled") return [`${turn.text ? by : ""}Stopped.`, "warn"];
   if (isLeftOut(turn)) return [`Not answered. ${turn.problem} The model won't see this message unless you retry it.`, "bad"];
-  if (turn.state === "failed") return [`The reply is incomplete. ${turn.problem}`, "bad"];
+  if (turn.state === "failed") return [`${by}The reply is incomplete. ${turn.problem}`, "bad"];
   if (wait) return [wait, "warn"];
   if (turn.text || turn.thinking) return [turn.text ? "Writing…" : "Thinking…", "muted"];
   return [turn.responseId ? "Reading your message…" : "Sending…", "muted"];

@@ -1,6 +1,6 @@
 // Lending, from the tap to Stop: this tab's turn, its spells of serving and its rests, and the wake lock.
 
-import { linkedKey } from "../linked-key.js";
+import { linkedKeys } from "../linked-key.js";
 import { getJson, sleep } from "../page.js";
 import { countTraffic, hasLooked, monthBytes, reasonToRest } from "./rest.js";
 import { startThread, tell } from "./threads.js";
@@ -17,6 +17,8 @@ const LONGEST_CLAIM_PAUSE_MS = 1_800_000;
 const HUNG_MS = 20_000; // Well past the time that the thread gives itself to settle.
 
 const askRelease = async () => (await getJson("/web/release.json")).release;
+const refusedKeys = new Set();
+const untriedKey = () => linkedKeys().find((key) => !refusedKeys.has(key));
 const ownRelease = askRelease().catch(() => null); // The page has only just come from there.
 
 export async function someTabLends() {
@@ -65,7 +67,8 @@ async function serveThroughOutages(introduction, stop, limits, listener, screen)
       const release = await askRelease();
       if (stop.aborted) continue;
       if (release !== (await ownRelease)) return reload();
-      end = await serve({ ...introduction, release, onlyClaims, clusterKey: linkedKey() }, stop, limits, listener);
+      const clusterKey = untriedKey() ?? linkedKeys()[0];
+      end = await serve({ ...introduction, release, onlyClaims, clusterKey }, stop, limits, listener);
       if (end.failure && (await askRelease())) return end;
     } catch (error) {
       listener.onAway(error.message);
@@ -116,9 +119,9 @@ function serve(introduction, stop, limits, listener) {
         countTraffic(status.trafficBytes - countedBytes);
         countedBytes = status.trafficBytes;
         tell(thread, "allow", countedBytes + limits.capBytes - monthBytes());
-        // Anybody can make a link, so its key never takes the place of one that works.
-        const hasNewKey = !status.connected && status.turnedAway && linkedKey() !== introduction.clusterKey;
-        if (!isLeaving && (hasNewKey || reasonToRest(limits))) drain();
+        const lacksKey = !status.connected && status.turnedAway && status.trouble.includes("cluster is private");
+        if (lacksKey) refusedKeys.add(introduction.clusterKey);
+        if (!isLeaving && ((lacksKey && untriedKey()) || reasonToRest(limits))) drain();
         listener.onStatus(status);
       },
       ended: (end) => resolve({ ...end, outdated }),

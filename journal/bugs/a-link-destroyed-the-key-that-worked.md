@@ -1,0 +1,13 @@
+# A link destroyed the key that worked
+
+**Found by** model-run testers of 0.4.0, twice. A `shoal worker LINK` that was refused had already replaced the running worker's key. An old link, opened in any tab, shut a lending tab out at its next reload.
+
+**Cause.** A worker's folder and a browser each kept one key, and the newest link replaced it unchecked.
+
+**Fix.** Both keep every link's key, and try the newest first. One that a dispatcher turns away for its key gives way to the next at once. Only proofs of a key are sent, so another cluster's does no harm.
+
+**Options that lost.** Writing the key after the folder's lock mends only the refused command. Keeping it only once it was welcomed fails a service that is installed while its cluster is away, and an open fleet welcomes any key.
+
+**Cost.** While the newest key is a bad one, each start is turned away once. A key still stands in the command line of a worker that is started with a link.
+
+**Tests.** `test_no_other_link_takes_a_working_key_away` and `test_no_old_link_shuts_a_lending_tab_out`.
