@@ -11,7 +11,7 @@ async def test_the_quickest_of_several_trips_counts_and_a_silent_coordinator_is_
     ranges = ranging.Ranging(dict)
     ranges.own_fleet = ["own"]
 
-    async def ping(name, trip_s, answer=b"true"):
+    async def ping(name, trip_s, answer=b"[true, 1000]"):
         async def ask(what):
             clock.now_s += trip_s
             return answer
@@ -22,7 +22,7 @@ async def test_the_quickest_of_several_trips_counts_and_a_silent_coordinator_is_
         await ping("own", 0.5)
     assert ranges.spread_s == 0
     await ping("own", 0.125)
-    await ping("far", 0.25, b"false")
-    assert (ranges.spread_s, ranges.neighbours) == (0.125, {"far": Neighbour(250, False)})
+    await ping("far", 0.25, b"[false, 1000]")
+    assert (ranges.spread_s, ranges.neighbours) == (0.125, {"far": Neighbour(250, False, 1000 - clock.now_s)})
     await ping("far", 3, None)
     assert ranges.neighbours == {}

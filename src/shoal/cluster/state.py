@@ -200,6 +200,7 @@ class View(Message):
 class Neighbour(msgspec.Struct, frozen=True, array_like=True):
     round_trip_ms: int
     is_ready: bool  # Its fleet has every slice, and a short queue.
+    clock_offset_s: float  # Its clock, less this machine's monotonic one. It is up to a trip too little.
 
 
 class Neighbours(Message):

@@ -214,7 +214,8 @@ class Hub:
         if question.what == "metrics":
             answer = msgspec.json.encode(self.metrics())
         elif question.what == "ready":
-            answer = msgspec.json.encode(any(values.get("takes_chats") for values in self.metrics().values()))
+            is_ready = any(values.get("takes_chats") for values in self.metrics().values())
+            answer = msgspec.json.encode((is_ready, time.time()))
         elif question.what in ("copy", "copy everywhere"):
             copies = await self._copies(self._copier.copy(question.stamp), question, peers)
             answer = msgspec.json.encode(copies >= (self._fewest_copies if is_own else 1))

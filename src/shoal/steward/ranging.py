@@ -1,9 +1,11 @@
-"""How far away the other coordinators are, and whether those of other fleets would take a chat."""
+"""How far away the other coordinators are, and of other fleets', their time and whether they take chats."""
 
 import asyncio
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
+
+import msgspec
 
 from shoal.cluster.state import Neighbour
 from shoal.process.steward_link import StewardLink
@@ -19,7 +21,7 @@ class Ranging:
         self.own_fleet: Collection[str] = ()
         self._links = links
         self._trips_s: dict[str, deque[float]] = {}
-        self._is_ready: dict[str, bool] = {}  # Of those that answered their last ping.
+        self._heard: dict[str, Neighbour] = {}  # Of those that answered their last ping.
 
     @property
     def spread_s(self) -> float:
@@ -29,11 +31,7 @@ class Ranging:
 
     @property
     def neighbours(self) -> dict[str, Neighbour]:
-        return {
-            name: Neighbour(round(1000 * min(self._trips_s[name])), is_ready)
-            for name, is_ready in self._is_ready.items()
-            if name not in self.own_fleet
-        }
+        return {name: each for name, each in self._heard.items() if name not in self.own_fleet}
 
     async def run(self) -> None:
         """Each is asked by itself, so that a silent one delays no other's news."""
@@ -44,7 +42,7 @@ class Ranging:
                 pings = {name: ping for name, ping in pings.items() if not ping.done()}
                 for name in self._trips_s.keys() - links.keys():
                     del self._trips_s[name]
-                    self._is_ready.pop(name, None)
+                    self._heard.pop(name, None)
                 for name in links.keys() - pings.keys():
                     pings[name] = tasks.create_task(self._ping(name, links[name]))
                 await asyncio.sleep(PING_EVERY_S)
@@ -52,9 +50,12 @@ class Ranging:
     async def _ping(self, name: str, link: StewardLink) -> None:
         began_s = time.monotonic()
         if (answer := await link.ask("ready")) is None:
-            self._is_ready.pop(name, None)
+            self._heard.pop(name, None)
             return
-        self._trips_s.setdefault(name, deque(maxlen=KEPT_TRIPS)).append(time.monotonic() - began_s)
-        self._is_ready[name] = answer == b"true"
+        now_s, trips_s = time.monotonic(), self._trips_s.setdefault(name, deque(maxlen=KEPT_TRIPS))
+        trips_s.append(now_s - began_s)
+        is_ready, its_s = msgspec.json.decode(answer, type=tuple[bool, float])
+        # Rounded, since every process is told of a change.
+        self._heard[name] = Neighbour(round(1000 * min(trips_s)), is_ready, (its_s - now_s) // 0.125 / 8)
         if name in self.own_fleet:
             await asyncio.sleep((OWN_FLEET_EVERY - 1) * PING_EVERY_S)

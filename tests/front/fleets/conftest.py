@@ -1,3 +1,5 @@
+import time
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -30,8 +32,9 @@ class TwoFleets(Rig):
             role.map = ClusterMap(1, 1, own.name, fronts, engines, [], [], [version], version)
             self._followers[index](role.map)
         self.status["versions"] = []  # A front asks only about one that its own map lacks.
+        neighbour = Neighbour(90, True, time.time() - time.monotonic())
         for role, other in zip(self.roles, reversed(self.roles), strict=True):
-            role.fleets, role.neighbours = tuple(fleets), {other.settings.name: Neighbour(90, True)}
+            role.fleets, role.neighbours = tuple(fleets), {other.settings.name: neighbour}
         await self.until_metric("engines_reached", 1)
 
     def lose_far_fleet(self, is_away=False):

@@ -15,7 +15,7 @@ from shoal.front.jobs.clock import is_synchronised
 from shoal.front.jobs.records import key_of
 from shoal.front.jobs.storage import HEADS
 from shoal.store.backup import back_up, copy_into
-from tests.front.jobs.clients import job, jsonl, line, sdk, submit, sweep_after
+from tests.front.jobs.clients import job, jsonl, line, sdk, submit
 from tests.front.jobs.test_passing_states import NINE_DAYS_S, set_clocks
 from tests.front.jobs.test_shares import FILE
 from tests.front.scripted import until
@@ -36,10 +36,17 @@ def set_synchronised(monkeypatch, state):
     monkeypatch.setattr(clocks, "is_synchronised", lambda: state)
 
 
+async def open_since(rig, uptime_s):
+    """As the second front has the open jobs, if it has known of them since then."""
+    names = [each.name for each in await rig.fronts[1]._jobs.storage.queue_entries()]
+    await until(lambda: rig.fronts[1]._jobs.runner.roster.queue_entries.keys() >= set(names))
+    return dict.fromkeys(names, uptime_s)
+
+
 async def reboot(rig, monkeypatch, ahead_s, uptime_s, is_synchronised=False, began_s=0):
     """The second front is then alone. Its process began at an uptime of `began_s`."""
     clock = await lone_clock(rig, monkeypatch)
-    clock._boot, clock._began_s = "another", began_s
+    clock._boot, clock._seen_s = "another", await open_since(rig, began_s)
     readings = SimpleNamespace(time=lambda: time.time() + ahead_s, monotonic=lambda: uptime_s)
     monkeypatch.setattr(clocks, "time", readings)
     set_synchronised(monkeypatch, is_synchronised)
@@ -69,9 +76,10 @@ async def test_a_lone_coordinators_clock_ends_no_job_after_a_reboot(
 
     rig.script(automatic=False)
     before, after = rig.fronts[0]._jobs.clock, await lone_clock(rig, monkeypatch)
-    (before._boot, after._boot), after._own, after._began_s = boots, before._own, uptime_s
+    (before._boot, after._boot), after._own = boots, before._own
     set_uptime(500_000)
     id = (await here.responses.create(**job())).id
+    after._seen_s = await open_since(rig, uptime_s)
     set_uptime(uptime_s)
     set_clocks(rig, monkeypatch, 1.5 * 86_400)
     assert not (await there.responses.retrieve(id)).error
@@ -94,18 +102,21 @@ async def test_a_lone_coordinators_clock_deletes_no_file_of_a_full_account(rig, 
 
 
 @pytest.mark.parametrize("has_key", [True, False])
-async def test_expired_files_give_way_once_the_sweeps_agree(rig, monkeypatch, has_key):
+async def test_files_expire_and_give_way_by_the_uptime_and_not_by_a_jump(rig, monkeypatch, has_key):
     monkeypatch.setattr(files, "MAX_STORED_BYTES", 3 * files.LEAST_BYTES)
     await lone_clock(rig, monkeypatch)
     key = await rig.fronts[1]._accounts.create(Account("ada")) if has_key else "unused"
     async with sdk(rig.urls[1], key) as client:
         file = await client.files.create(**FILE)
         set_clocks(rig, monkeypatch, 7.5 * 86_400)
-        with pytest.raises(openai.APIStatusError, match="all their room") as refusal:
+        with pytest.raises(openai.APIStatusError, match="all their room"):
             await client.files.create(**FILE)
-        assert (file.id in str(refusal.value)) == has_key
-        await sweep_after(rig, 0)
+        assert await client.files.retrieve(file.id) == file
+        longer_up = SimpleNamespace(time=time.time, monotonic=lambda: time.monotonic() + files.KEPT_S)
+        monkeypatch.setattr(clocks, "time", longer_up)
         await client.files.create(**FILE)
+        with pytest.raises(openai.NotFoundError):
+            await client.files.retrieve(file.id)
 
 
 @pytest.mark.parametrize(("deadline_s", "off_s"), [(100, 100), (3600, 7200)], ids=["short", "long"])
@@ -210,7 +221,7 @@ async def test_nobody_sees_a_batch_open_after_its_deadline_and_a_short_reboot(ri
 async def test_in_a_boot_without_a_name_an_old_process_ends_no_new_job(rig, there, monkeypatch):
     rig.script(automatic=False)
     clock = await lone_clock(rig, monkeypatch)
-    clock._boot, clock._began_s = "", time.monotonic() - NINE_DAYS_S
+    clock._boot = ""
     await rig.fronts[0]._jobs.runner.stop("it is not there")
     id = (await there.responses.create(**job())).id
     set_clocks(rig, monkeypatch, NINE_DAYS_S)
@@ -230,5 +241,5 @@ def test_a_restart_in_a_time_namespace_ends_no_job(tmp_path, monkeypatch, shift_
         clocks, "Path", lambda path: tmp_path / path.rpartition("/")[2].removeprefix("timens_")
     )
     set_synchronised(monkeypatch, False)
-    accepted = SimpleNamespace(created_s=1000, ends_s=4600, due=started(0, 100).uptime_in(3600))
+    accepted = SimpleNamespace(name="a", created_s=1000, ends_s=4600, due=started(0, 100).uptime_in(3600))
     assert started(shift_s, 160).left_s(accepted) == left_s

@@ -115,6 +115,7 @@ async def test_a_batch_is_named_if_only_its_own_release_takes_one_of_its_lines(
 ):
     monkeypatch.setattr("shoal.front.jobs.batch_runs._Run._run_lines", lambda _: asyncio.Event().wait())
     if is_of_0_3_0:
-        monkeypatch.setattr("shoal.front.jobs.clock.Clock.uptime_in", lambda *_: None)
+        of_upload = (clock := rig.fronts[0]._jobs.clock).uptime_in(0)
+        monkeypatch.setattr(clock, "uptime_in", lambda wait_s: None if wait_s else of_upload)
     batch = await submit(here, jsonl([line("a"), b"no JSON", line("b", **fields)]))
     assert await named_ids(rig) == [batch.id] * is_named

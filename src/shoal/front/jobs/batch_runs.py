@@ -13,7 +13,7 @@ from shoal.front.charges import Meter
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
-from shoal.front.jobs.files import Room
+from shoal.front.jobs.files import Files
 from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
 from shoal.front.jobs.pausing import Pause
 from shoal.front.jobs.records import BatchJob, Content, File, QueueEntry
@@ -71,10 +71,10 @@ async def first_body(storage: Storage, file: File, endpoint: str) -> bytes:
 
 class BatchRuns:
     def __init__(
-        self, storage: Storage, runner: Runner, requester: Requester, room: Room, pause: Pause
+        self, storage: Storage, runner: Runner, requester: Requester, files: Files, pause: Pause
     ) -> None:
         self.runner, self.pause = runner, pause
-        self.storage, self.requester, self.room, self.turns = storage, requester, room, requester.turns()
+        self.storage, self.requester, self.files, self.turns = storage, requester, files, requester.turns()
         self._slots = weakref.WeakValueDictionary[tuple[str, int], asyncio.Semaphore]()
         self.waiting = Counter[str]()  # Each account's batches that wait for a slot.
 
@@ -158,7 +158,7 @@ class _Run:
                     looked_s = time.monotonic()
                     await self._change(lambda stored: stored)
                 if self._batch.size_bytes > counted_bytes + PART_BYTES:
-                    await persistently(lambda: self._runs.room.check(batch.account, 0))
+                    await persistently(lambda: self._runs.files.make_room(batch.account, 0))
                     counted_bytes = self._batch.size_bytes
         except ApiError as error:
             if error.status >= 500:

@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import BodyPartReader, content_disposition_filename, parse_content_disposition, web
 
 from shoal.client import MAX_DEADLINE_S
-from shoal.front.accounts.keys import ANONYMOUS, Account
+from shoal.front.accounts.keys import Account
 from shoal.front.accounts.shares import tenant_of
 from shoal.front.errors import ApiError
 from shoal.front.http import BODY_TIMEOUT_S, confirm, json_response
@@ -33,7 +33,6 @@ LEAST_BYTES = 128 << 10  # That a file or a batch counts for, which bounds their
 USE_KEPT_S = 5.0
 CLAIM_S, CLAIM_STEP_BYTES = 120.0, 8 << 20
 MAX_UPLOADS = 64  # At once, shared in the same way.
-MAX_NAMED = 20  # Files in one error.
 MAX_UPLOAD_S = 6 * 3600
 FIELD_BYTES, MAX_FIELDS = 8192, 8
 
@@ -47,8 +46,8 @@ def _too_large() -> ApiError:
     return ApiError(413, "too_large", f"A file may have {MAX_FILE_BYTES >> 20} MiB.", param="file")
 
 
-def _full(advice: str = "") -> ApiError:
-    return ApiError(413, "storage_full", f"The account's files take all their room. Delete some.{advice}")
+def _full() -> ApiError:
+    return ApiError(413, "storage_full", "The account's files take all their room. Delete some.")
 
 
 class Room:
@@ -61,14 +60,14 @@ class Room:
         self._claimed: dict[str, Claim] = {}
         self._own: dict[str, Claim] = {}  # Ahead of what the store has of them.
 
-    async def check(self, account: str, size_bytes: int, advice: str = "") -> None:
+    async def check(self, account: str, size_bytes: int) -> None:
         """Raises unless so many bytes fit beside what is stored. Uploads that may yet fail don't count."""
         wanted = self._claim(account, size_bytes)
         for age_s in USE_KEPT_S, 0.0:  # Some may have been deleted since, at any front.
             await self._count(age_s)
             if self._fits("", wanted, {}):
                 return
-        raise _full(advice)
+        raise _full()
 
     async def hold(self, key: str, account: str, size_bytes: int, is_whole: bool) -> None:
         """Raises unless an upload may have so many bytes. They count until it is released."""
@@ -129,8 +128,9 @@ def _names(field: BodyPartReader) -> tuple[str, str]:
 class _Upload:
     """A form is stored as it comes, so a front holds one part of it at a time."""
 
-    def __init__(self, storage: Storage, room: Room, account: str, now_s: float) -> None:
-        self._storage, self._room, self._account, self._now_s = storage, room, account, now_s
+    def __init__(self, storage: Storage, room: Room, account: str, clock: Clock) -> None:
+        self._storage, self._room, self._account = storage, room, account
+        self._now_s, self._uptime = clock.now(), clock.uptime_in(0)
         self._id = new_id("file-", self._now_s)
         self._name, self._content = self._name_for(KEPT_S), Content()
         self._splitter = Splitter()
@@ -169,6 +169,7 @@ class _Upload:
             content=self._content,
             expires_s=int(self._now_s) + kept_s,
             lines=self._splitter.count,
+            due=self._uptime.after(kept_s),
         )
 
     async def discard(self) -> None:
@@ -228,7 +229,7 @@ class Files:
 
     def _has_expired(self, file: File) -> bool:
         """Results stay for as long as their batch does."""
-        return file.purpose == "batch" and file.expires_s <= self._storage.now()
+        return file.purpose == "batch" and (file.is_deleted or self._clock.left_s(file) <= 0)
 
     async def _stored(self, account: str, id: str) -> File:
         file = await self._storage.find(File, key_of("file", account, id))
@@ -247,7 +248,7 @@ class Files:
         await self.make_room(account.name, LEAST_BYTES + (request.content_length or 0))
         if not has_room(self._uploads[account.name], self._uploads.total(), MAX_UPLOADS):
             raise ApiError(429, "rate_limit_exceeded", "Too many files are being uploaded at once.")
-        upload = _Upload(self._storage, self._room, account.name, self._clock.now())
+        upload = _Upload(self._storage, self._room, account.name, self._clock)
 
         async def store() -> File:
             file = None
@@ -312,22 +313,17 @@ class Files:
         return json_response({"id": file.id, "object": "file", "deleted": True})
 
     async def make_room(self, account: str, size_bytes: int) -> None:
-        """Expired files stay for a day, for the batches that read them. The others give way."""
+        """Raises unless so many bytes fit. Expired files give way, unless a batch still reads them."""
         try:
             return await self._room.check(account, size_bytes)
         except ApiError as error:
             if error.code != "storage_full":
                 raise
-        sure_s = self._storage.now() if self._clock.is_believed else await self._storage.next_sweep_s()
-        hidden = []
-        for file in await self._storage.heads(File, keys_of("file", account)):
-            if file.expires_s <= sure_s:
+        for file in await self._storage.heads(File, "file/"):  # Every account's room depends on the others.
+            if self._has_expired(file):
                 with contextlib.suppress(ApiError):
                     await even_if_cancelled(self._delete(file))
-            elif file.expires_s <= self._storage.now() and account != ANONYMOUS.name:
-                hidden.append(file.id)
-        advice = f" These seem to have expired: {', '.join(hidden[:MAX_NAMED])}." if hidden else ""
-        await self._room.check(account, size_bytes, advice)
+        await self._room.check(account, size_bytes)
 
     async def _delete(self, file: File) -> None:
         if file.purpose == "batch":

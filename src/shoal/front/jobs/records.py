@@ -50,6 +50,10 @@ class Uptime(NamedTuple):
     boot: str  # It means nothing after another.
     at_s: float
     was_clock_believed: bool = True  # When this time was set. Releases before 0.4 did not ask.
+    running_s: float = 0.0  # No earlier, by the cluster's running time. Releases before 0.4.1 have none.
+
+    def after(self, wait_s: float) -> "Uptime":
+        return self._replace(at_s=self.at_s + wait_s, running_s=self.running_s + wait_s)
 
 
 class QueueEntry(msgspec.Struct, frozen=True, gc=False):
@@ -191,6 +195,11 @@ class File(Head, frozen=True, kw_only=True):
     expires_s: int  # Its name may last longer, for a batch that still reads it.
     lines: int = 0
     last_batch: str = ""  # Each new batch writes its id here, so that no delete overlooks it.
+    due: Uptime | None = None  # When it expires, at the machine that took it.
+
+    @property
+    def ends_s(self) -> float:
+        return self.expires_s
 
     def read_by(self, batch: str) -> "File":
         return self if self.is_deleted else replace(self, last_batch=batch)

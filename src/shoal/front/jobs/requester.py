@@ -19,7 +19,9 @@ from shoal.front.accounts.usage import Usage
 from shoal.front.charges import Meter
 from shoal.front.engines.chat import OnPiece
 from shoal.front.errors import ApiError
+from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
+from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.records import BatchJob, QueueEntry, ResponseJob
 from shoal.front.jobs.storage import persistently
 from shoal.front.requests.admission import Admission
@@ -33,6 +35,7 @@ from shoal.text.fields import RequestError, TooLong
 from shoal.text.transcript import ChoiceAnswer, Transcript
 
 CHATS_POLL_S, KEY_POLL_S = 0.1, 0.5
+HEARING_S = 3.0  # Fronts tell their time every second.
 
 
 class Reply(NamedTuple):
@@ -123,6 +126,14 @@ class Requester:
         """A cancelled job's traceback may keep that line long after it has emptied."""
         line = self._lines.get((account, True))
         return bool(line and line.locked())
+
+    async def set_clock(self, clock: Clock) -> None:
+        """Before anything is dated. A front that has just started may not have heard the others yet."""
+        if not self._role.map or len(self._role.map.coordinators) > 1 or self.admission.fleets.are_several:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(HEARING_S):
+                    await clock.is_sure.wait()
+        await patiently(self.usage.read_minute)
 
     def turns(self) -> Turns:
         return Turns(lambda: self.admission.has_room)

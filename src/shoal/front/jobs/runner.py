@@ -74,7 +74,7 @@ class Runner:
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
         self._coming: dict[Name, QueueEntry] = {}  # Those that this front is storing.
         self._will_tell = self._has_stopped = False
-        storage.recall = self.recall
+        storage.recall, storage.is_before = self.recall, clock.is_before
 
     def progress(self, name: Name) -> Progress:
         return self._progress.setdefault(name, Progress())
@@ -234,7 +234,7 @@ class Runner:
         if others != self._others:
             self._others = others
             self.roster.doubt()
-        self.clock.tick(not is_hindered)
+        self.clock.tick(not is_hindered, self.roster.queue_entries)
         self.roster.tick(self.roster.stays_fit(is_hindered, now_s) and not self._has_stopped, now_s)
         self._tell()
         for name in [*self.roster.queue_entries, *self.tasks]:

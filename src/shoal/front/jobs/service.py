@@ -49,14 +49,15 @@ class Jobs:
     ) -> None:
         self._accounts, self._requester, self._router = accounts, requester, router
         self._needs_keys = role.settings.api_keys
-        self.clock = clock = Clock(role.name)
+        self.clock = clock = Clock(role.name, lambda: requester.usage.minute)
+        self._role = role
         self.storage = storage = Storage(store, role.secrets.derive_all("jobs"), endings, clock.earliest)
         self.runner = runner = Runner(role.name, storage, clock, gossip.tell_of_jobs, obstacle, router.fleets)
         gossip.on_jobs = runner.hear
         room, self.pause = Room(storage), Pause(store, storage)
         self.responses = Responses(storage, runner, requester, self.pause, role.secret("seeds"))
         self._files = Files(storage, room, clock)
-        runs = BatchRuns(storage, runner, requester, room, self.pause)
+        runs = BatchRuns(storage, runner, requester, self._files, self.pause)
         self._batches = Batches(runs, self._files, router)
         runner.works["batch"] = runs.work
 
@@ -79,6 +80,8 @@ class Jobs:
         return [web.route(method, path, partial(self._handle, handler)) for method, path, handler in handlers]
 
     def tick(self) -> None:
+        for name, neighbour in self._role.neighbours.items():
+            self.clock.hear(name, time.monotonic() + neighbour.clock_offset_s)
         self.runner.tick()
         self._requester.tick()
         self.responses.tick(time.monotonic())
@@ -87,6 +90,10 @@ class Jobs:
         """In which an account's response was accepted that is still open. Its page must stay open too."""
         entries = await self.storage.queue_entries("response/")
         return min((each.minute for each in entries if each.account != ANONYMOUS.name), default=math.inf)
+
+    async def sweep(self, now_s: float) -> None:
+        await self._requester.usage.read_minute()  # For the clock.
+        await self.storage.sweep(now_s)
 
     async def hand_over(self) -> None:
         """A front that stops need not wait for its jobs: the others go on with them at once."""
@@ -105,6 +112,8 @@ class Jobs:
         if handler in (self._files.create, self._batches.create) and not self._router.is_forwarded(request):
             self._requester.count_request(account)
         await self.storage.folder_wait.check_over()
+        if handler in (self._files.create, self._batches.create):
+            await self._requester.set_clock(self.clock)
         job = await self._job_for(handler, request, account) if self._router.may_forward(request) else None
         keepers = await self.runner.keepers_of(job) if job and job.is_open else []
         far = await self._router.pass_on(request, keepers)
