@@ -26,6 +26,8 @@ A running job's time is counted again every 10 s, so a correction or a sleep end
 **Cost.** On a machine that never synchronises, a short reboot used to keep deadlines. Now a job gets its whole deadline again, after each restart of the front in that boot too. A restore there may run a job that is overdue.
 Sweeps still gain at most five minutes each minute, since a deletion can't be undone and waiting costs only room.
 
+**Later.** [The cluster's running time](bugs/one-clock-ended-jobs-in-three-ways.md) replaced the process's start, so a reboot costs only the time without power.
+
 **Not tried.** The tests replace the kernel's answer. The real call was only seen to say "unsynchronised", on Linux. macOS has the call as `ntp_adjtime`.
 
 **Tests.** `tests/front/jobs/test_lone_clock.py`.

@@ -1,10 +1,12 @@
 """A keyless cluster and a private one turn other sites' pages away at every port."""
 
+import asyncio
+
 import aiohttp
 import pytest
 
 from shoal.wire.bearer import bearer
-from tests.clusters import status_when
+from tests.clusters import TIMEOUT_S, status_when
 
 pytestmark = pytest.mark.cluster
 
@@ -47,3 +49,22 @@ async def test_another_site_reads_of_a_private_cluster_only_with_a_key(up):
                 assert await ask("GET", path, site | bearer(key)) == (403, False)
             assert await ask("OPTIONS", path, site) == (204, True)
             assert await ask("GET", path, site | bearer(cluster.key)) == (200, True)
+
+
+async def test_a_revoked_key_opens_nothing_to_another_site(up):
+    cluster = up("--workers", 0, private=True)
+    admin = bearer((cluster.folder / "admin.key").read_text())
+
+    async def status(method, path, headers):
+        async with aiohttp.request(method, cluster.url + path, headers=headers) as response:
+            return response.status
+
+    async with aiohttp.request(
+        "POST", f"{cluster.url}/v1/accounts", json={"name": "bob"}, headers=admin
+    ) as made:
+        page = {"Origin": "https://other.example"} | bearer((await made.json())["key"])
+    assert await status("GET", "/v1/credits", page) == 200
+    assert await status("DELETE", "/v1/accounts/bob/key", admin) < 300
+    async with asyncio.timeout(TIMEOUT_S):  # Another front may trust it for some seconds.
+        while await status("GET", "/v1/credits", page) != 401:
+            await asyncio.sleep(0.1)

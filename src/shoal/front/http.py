@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 
 BODY_TIMEOUT_S = 30.0
 SITES = web.AppKey("sites", Sites)
+KEY_CHECK = web.AppKey[Callable[[str], Awaitable[object]]]("key check")
 _AUTHORITY = web.RequestKey[Callable[[], Awaitable[object]]]("authority")
 
 T = TypeVar("T")
@@ -146,18 +147,27 @@ def refuse_proxied(request: web.Request) -> None:
         raise ApiError(403, "origin_not_allowed", refusal)
 
 
+def _keyless_refusal(request: web.Request) -> str | None:
+    return request.app[SITES].refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
+
+
 def _site_refusal(request: web.Request) -> str | None:
-    sites = request.app[SITES]
-    if sites.is_exempt(api_key(request), request.method == "OPTIONS"):
-        return None
-    return sites.refusal(request.headers.get("Host", ""), request.headers.get("Origin"))
+    is_exempt = request.app[SITES].is_exempt(api_key(request), request.method == "OPTIONS")
+    return None if is_exempt else _keyless_refusal(request)
+
+
+async def _check_site(request: web.Request) -> None:
+    """A key's seal outlasts its revocation. It lets another site's page read only the 401."""
+    if refusal := _site_refusal(request):
+        raise ApiError(403, "origin_not_allowed", refusal)
+    if request.method != "OPTIONS" and _keyless_refusal(request):
+        await request.app[KEY_CHECK](api_key(request))
 
 
 @web.middleware
 async def api_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
-        if refusal := _site_refusal(request):
-            raise ApiError(403, "origin_not_allowed", refusal)
+        await _check_site(request)
         if request.method == "POST":
             refuse_proxied(request)
         if request.method == "OPTIONS":

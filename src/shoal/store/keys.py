@@ -32,7 +32,12 @@ def revoked(name: str) -> bytes:
 
 
 def ended(
-    value: bytes, stamp: int, by_operator: bool, has_successor: bool = False, closed_only: bool = False
+    value: bytes,
+    stamp: int,
+    by_operator: bool,
+    has_successor: bool = False,
+    closed_only: bool = False,
+    revoked_below: int = 0,
 ) -> bytes:
     """An account's record, without a key from before that stamp.
 
@@ -45,6 +50,9 @@ def ended(
     is_chosen_later = msgspec.convert(fields.get("fleets_since", since), int) >= stamp
     if closed_only and not (is_chosen_later or account.get("closed_only")):
         fields["account"] = account | {"closed_only": True}
+        value = msgspec.json.encode(fields)
+    if revoked_below > msgspec.convert(fields.get("revoked_below", 0), int):
+        fields["revoked_below"] = revoked_below
         value = msgspec.json.encode(fields)
     if by_operator and (is_older or is_volunteers):
         key = REPLACED if has_successor and (fields.get(_VALID) or fields.get(_SUSPENDED)) else None

@@ -15,7 +15,7 @@ from shoal.store.base import StoreAway
 
 @pytest.fixture
 def answer(monkeypatch):
-    monkeypatch.setattr(http, "_site_refusal", lambda request: None)
+    monkeypatch.setattr(http, "_check_site", lambda request: asyncio.sleep(0))
     return lambda handler: http.api_errors(make_mocked_request("GET", "/"), handler)
 
 

@@ -305,7 +305,7 @@ async def test_only_a_revocation_ends_an_accounts_jobs_after_a_restore(tmp_path,
     assert not await works(restored, key)
     assert [each["revoked"] for each in await accounts(restored).describe_all()] == [True]
     with pytest.raises(ApiError) if "revoke" in acts else contextlib.nullcontext():
-        await accounts(restored).named("device-d")
+        await accounts(restored).named("device-d", 0)
 
 
 async def test_a_restore_outranks_the_store_that_it_ousts_whatever_the_clocks_said(tmp_path):

@@ -139,7 +139,7 @@ async def _repeat_one(store: Store, entry: Entry) -> None:
                 await store.cas(key, record.edition, msgspec.msgpack.encode(fields))
         case Taken(key, value):
             await store.put_if_absent(key, value)
-        case KeyEnded(account, by_operator, has_successor, closed_only):
+        case KeyEnded(account, by_operator, has_successor, closed_only, revoked_below):
             if by_operator and account.startswith(keys.VOLUNTEERS):  # Or it could ask for a new one.
                 await store.put_if_absent(keys.PREFIX + account, keys.revoked(account))
             end = partial(
@@ -147,6 +147,7 @@ async def _repeat_one(store: Store, entry: Entry) -> None:
                 stamp=entry.stamp,
                 by_operator=by_operator,
                 has_successor=has_successor,
+                revoked_below=revoked_below,
                 closed_only=closed_only,
             )
             if (record := await store.get(keys.PREFIX + account)) and end(record.value) != record.value:

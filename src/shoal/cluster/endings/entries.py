@@ -46,6 +46,7 @@ class KeyEnded(msgspec.Struct, frozen=True, tag=True):
     by_operator: bool = True
     has_successor: bool = False  # The account got another key, so its jobs go on.
     closed_only: bool = False  # The account was so from then on. No restore may lead it to an open fleet.
+    revoked_below: int = 0  # As its record had it from then on. No restore may start those keys' jobs.
 
 
 class TermsEnded(msgspec.Struct, frozen=True, tag=True):

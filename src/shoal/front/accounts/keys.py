@@ -57,6 +57,18 @@ class VolunteerAccount(Account, frozen=True):
     owner: str = ""
 
 
+class KeyedAccount(Account, frozen=True):
+    """With the stamps of its record, as they were when that was read. It is never stored."""
+
+    since: int = 0
+    revoked_below: int = 0
+
+
+def key_stamp_of(account: Account) -> int:
+    """For a job, which must not start once the key that it came with is revoked."""
+    return account.since if isinstance(account, KeyedAccount) else 0
+
+
 def owner_of(account: Account) -> str:
     return account.owner if isinstance(account, VolunteerAccount) else ""
 
@@ -78,6 +90,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     owner: str = ""  # Its device's at that time, in one spelling.
     since: int = 0  # No entry in the log of endings up to this stamp is about its key.
     fleets_since: int | None = None  # The same for `closed_only`, unless that is `since` too.
+    revoked_below: int = 0  # Its keys with a lower `since` were revoked, or replaced by one that was.
 
     def under(self, terms: ShareTerms | None) -> Account | None:
         if self.credit is None:
@@ -151,13 +164,18 @@ class Accounts:
             cause = "The operator has banned this key's device."
         raise ApiError(401, "invalid_api_key", cause)
 
-    async def named(self, name: str) -> Account:
-        """For a job, which outlives the key that it came with, and that key's suspension."""
+    async def named(self, name: str, key_stamp: int) -> Account:
+        """For a job, which outlives its key's replacement and suspension, but no revocation.
+
+        It is never older than that key, since each stamp has its own place in the cache.
+        """
         if name == ANONYMOUS.name:
             return ANONYMOUS
-        if account := await patiently(lambda: self._by_key.get(lambda: self._look_up_name(name), name)):
-            return account
-        raise ApiError(401, "invalid_api_key", "The account's API key has been revoked.")
+        read = partial(self._by_key.get, partial(self._look_up_name, name), (name, key_stamp))
+        account = await patiently(read)
+        if not account or (isinstance(account, KeyedAccount) and key_stamp < account.revoked_below):
+            raise ApiError(401, "invalid_api_key", "The account's API key has been revoked.")
+        return account
 
     async def create(self, account: Account) -> str:
         key = self._new_key(account.name)
@@ -285,7 +303,8 @@ class Accounts:
 
     async def _in_force(self, stored: _Stored) -> Account | None:
         if stored.credit is None:
-            return stored.account
+            fields = msgspec.structs.asdict(stored.account)
+            return KeyedAccount(**fields, since=stored.since, revoked_below=stored.revoked_below)
         if self._is_banned(stored.account.name):
             return None
         return stored.under(await self._terms.get(self._read_terms))
@@ -299,12 +318,14 @@ class Accounts:
                 raise ApiError(404, "no_such_account", f"There is no account '{name}'.")
             old = _read(record)
             account = msgspec.structs.replace(old.account, **msgspec.to_builtins(limits))
+            is_replacement = key_hash and (old.key_hash or old.suspended_key_hash)
+            revoked_below = old.revoked_below if is_replacement else old.since + 1
             ended = await self.endings.append(
-                KeyEnded(name, has_successor=bool(key_hash), closed_only=account.closed_only)
+                KeyEnded(name, True, bool(key_hash), account.closed_only, revoked_below)
             )
             if key_hash:  # Once the old key has ended, nothing may keep the new one from the caller.
                 await self.endings.save(ended)
-            new = _Stored(account, key_hash, since=ended.stamp)
+            new = _Stored(account, key_hash, since=ended.stamp, revoked_below=revoked_below)
             if limits.closed_only is None:
                 new.fleets_since = old.since if old.fleets_since is None else old.fleets_since
             swap = partial(self._store.cas, f"account/{name}", record.edition, msgspec.json.encode(new))

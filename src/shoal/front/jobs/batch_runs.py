@@ -90,9 +90,10 @@ class BatchRuns:
             progress.listeners.remove(run.has_news)
             run.refund_unstored()
 
-    async def take_slot(self, account: str) -> asyncio.Semaphore:
+    async def take_slot(self, batch: BatchJob) -> asyncio.Semaphore:
         """Returns what to release."""
-        chats = (await persistently(lambda: self.requester.account(account))).chats
+        account = batch.account
+        chats = (await persistently(lambda: self.requester.account(account, batch.key_stamp))).chats
         count = min(chats or MAX_RUNNING_LINES, MAX_RUNNING_LINES)
         slots = self._slots.setdefault((account, count), asyncio.Semaphore(count))
         self.waiting[account] += 1
@@ -202,7 +203,7 @@ class _Run:
                         continue
                     await self._until_own()
                     try:
-                        slots = await self._runs.take_slot(self._batch.account)
+                        slots = await self._runs.take_slot(self._batch)
                     except ApiError as error:  # The lines that run outlive their key.
                         refusal = error
                         break

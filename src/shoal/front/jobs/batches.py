@@ -11,7 +11,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from shoal.client import MAX_DEADLINE_S
-from shoal.front.accounts.keys import Account
+from shoal.front.accounts.keys import Account, key_stamp_of
 from shoal.front.cache import Cache
 from shoal.front.errors import ApiError, fleets_away
 from shoal.front.fleets import choice
@@ -98,6 +98,7 @@ class Batches:
                 metadata=order.metadata,
                 deadline_at_s=now_s + deadline_s,
                 ends_s=now_s + runs_s,
+                key_stamp=key_stamp_of(account),
                 due=self._runner.clock.uptime_in(runs_s),
                 home=self._router.home_for(request, wish),
             )

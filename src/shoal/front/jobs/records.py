@@ -72,6 +72,7 @@ class QueueEntry(msgspec.Struct, frozen=True, gc=False):
     chat: str = ""  # What all attempts at its id count under, among their account's chats.
     minute: int = 0  # A response's.
     home: Home = FIRST_HOME
+    key_stamp: int = 0
 
     def after(self, earlier: "QueueEntry") -> "QueueEntry":
         """News may come in any order."""
@@ -126,6 +127,7 @@ class Job(Head, frozen=True, kw_only=True):
     due: Uptime | None = None  # The same time, at the machine that accepted it.
     ended_s: float | None = None  # A response of a release before 0.4 has none.
     home: Home = FIRST_HOME
+    key_stamp: int = 0  # Of the key that it came with.
 
     @property
     def weight(self) -> int:

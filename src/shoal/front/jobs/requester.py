@@ -22,7 +22,7 @@ from shoal.front.errors import ApiError
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import FINAL_CODES, Progress, Turns
 from shoal.front.jobs.clock import Clock
-from shoal.front.jobs.records import BatchJob, QueueEntry, ResponseJob
+from shoal.front.jobs.records import BatchJob, Job, QueueEntry, ResponseJob
 from shoal.front.jobs.storage import persistently
 from shoal.front.requests.admission import Admission
 from shoal.front.requests.attempt import Attempt, Listener
@@ -180,7 +180,9 @@ class Requester:
         if not queue_entry.has_started:
             async with self._lines.setdefault((queue_entry.account, goes_first), asyncio.Lock()):
                 while True:
-                    account = await persistently(lambda: self.account(queue_entry.account))
+                    account = await persistently(
+                        lambda: self.account(queue_entry.account, queue_entry.key_stamp)
+                    )
                     is_next = goes_first or not self._has_job_ahead(queue_entry.account)
                     if is_next and self._quotas.may_chat(account, key):
                         break
@@ -195,7 +197,7 @@ class Requester:
 
     async def run_response(self, job: ResponseJob, progress: Progress, has_started: bool) -> Reply:
         try:
-            account = await self.account(job.account)
+            account = await self.account(job.account, job.key_stamp)
         except ApiError as error:
             if error.status != 401 or not has_started:
                 raise
@@ -203,17 +205,17 @@ class Requester:
             account = Account(job.account, closed_only=job.home.is_closed)
         attempt = _attempt_of(job, account, progress.trace)
         attempt.is_under_way = has_started
-        return await self._run(attempt, progress)
+        return await self._run(attempt, job, progress)
 
     async def run_line(self, batch: BatchJob, id: str, kind: Kind, body: bytes, progress: Progress) -> Reply:
         """Nothing of it is shown until its batch has stored it, so it needs no id that is bound for good."""
-        account = await self.account(batch.account)
+        account = await self.account(batch.account, batch.key_stamp)
         attempt = attempt_at(account, None, _parse(body, kind), body, progress.trace, True)
         attempt.line_id, attempt.home = id, batch.home
         try:
             async with asyncio.timeout(None) as timeout:
                 self._spare[attempt] = timeout
-                return await self._run(attempt, progress)
+                return await self._run(attempt, batch, progress)
         except TimeoutError:
             raise errors.unavailable("its version is about to retire") from None
         finally:
@@ -222,7 +224,7 @@ class Requester:
                 progress.meters.append(attempt.meter)
 
     @contextlib.asynccontextmanager
-    async def _while_key_lasts(self, name: str, progress: Progress) -> AsyncIterator[None]:
+    async def _while_key_lasts(self, job: Job, progress: Progress) -> AsyncIterator[None]:
         """Or until it has started. It may wait for hours in an engine's line."""
         refusals: list[ApiError] = []
 
@@ -230,7 +232,7 @@ class Requester:
             while not (refusals or progress.started.is_set()):
                 await asyncio.sleep(KEY_POLL_S)
                 try:
-                    await self.account(name)
+                    await self.account(job.account, job.key_stamp)
                 except ApiError as error:
                     if error.status == 401 and not progress.started.is_set():
                         refusals.append(error)
@@ -245,12 +247,12 @@ class Requester:
         finally:
             watching.cancel()
 
-    async def _run(self, attempt: Attempt, progress: Progress) -> Reply:
-        progress.note, name = attempt.note, attempt.account.name
+    async def _run(self, attempt: Attempt, job: Job, progress: Progress) -> Reply:
+        progress.note = attempt.note
         assert attempt.home
         try:
             async with (
-                contextlib.nullcontext() if attempt.is_under_way else self._while_key_lasts(name, progress)
+                contextlib.nullcontext() if attempt.is_under_way else self._while_key_lasts(job, progress)
             ):
                 running = self._replies.run(attempt, _Reporter(progress))
                 answers = await self.router.metering(attempt.home.caller, attempt, running)

@@ -287,6 +287,7 @@ class Runner:
             head.weight,
             due=head.due,
             home=head.home,
+            key_stamp=head.key_stamp,
             chat=quota_key(Account(head.account), head.request_id) if isinstance(head, ResponseJob) else "",
             minute=head.minute if isinstance(head, ResponseJob) else 0,
         )

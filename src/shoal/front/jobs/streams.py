@@ -5,13 +5,14 @@ import contextlib
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple
 
 from aiohttp import web
 
 from shoal.front import errors
 from shoal.front.errors import ApiError
-from shoal.front.http import as_api_error
+from shoal.front.http import as_api_error, confirm
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.objects import ResponseEvents, timing
 from shoal.front.jobs.records import ResponseJob
@@ -23,6 +24,7 @@ from shoal.text.transcript import ChoiceAnswer, Transcript
 MAX_STREAMS = 20_000  # An account may have as many as it leaves free.
 MAX_JOB_STREAMS = 8
 UNFIT_S, STALLED_TICKS = 5.0, 5  # A front that can't serve for so long sends stalled streams elsewhere.
+CONFIRM_TICKS = 5  # Of a waiting stream's key.
 PIECES_A_TURN = 256  # Of the loop, also where `starting_after` leaves them unsent.
 
 
@@ -31,6 +33,8 @@ class _Stream(NamedTuple):
     events: ResponseEvents
     progress: Progress
     has_news: asyncio.Event
+    confirm: Callable[[], Awaitable[None]]
+    has_begun: asyncio.Event  # Its key was good once the job had started, so it may read to the end.
 
 
 class Streams:
@@ -50,7 +54,8 @@ class Streams:
         for stream, note in self._open.items():
             stream.outlet.tick(note)
             stream.outlet.ticks_since_event += 1
-            if self._obstacle:
+            is_due = not (stream.has_begun.is_set() or stream.outlet.ticks_since_event % CONFIRM_TICKS)
+            if self._obstacle or is_due:
                 stream.has_news.set()
 
     def send_elsewhere(self, obstacle: str) -> None:
@@ -75,7 +80,10 @@ class Streams:
                 ", ".join(filter(None, [f"place {place}" if place else "", progress.note()])) or "keep-alive"
             )
 
-        stream = _Stream(early or await EventStream.open(request, {}), events, progress, asyncio.Event())
+        outlet = early or await EventStream.open(request, {})
+        stream = _Stream(
+            outlet, events, progress, asyncio.Event(), partial(confirm, request), asyncio.Event()
+        )
         self._open[stream] = note
         self._counts[job.account] += 1
         progress.listeners.add(stream.has_news)
@@ -100,6 +108,8 @@ class Streams:
                 async with asyncio.timeout(await self._runner.left_s(job)):
                     await self._send_while_open(stream, job)
             job = await self._refresh(job)
+        if not stream.has_begun.is_set():
+            await stream.confirm()
         if answer := job.answer or job.unseen_answer:
             await self._catch_up(stream, answer)
         stream.outlet.send_headers(timing(job))
@@ -110,9 +120,23 @@ class Streams:
             stream.has_news.clear()
             if self._is_stopping or (self._obstacle and stream.outlet.ticks_since_event > STALLED_TICKS):
                 raise errors.unavailable(self._obstacle)
-            if stream.progress.transcript and stream.progress.started.is_set():
+            if not stream.has_begun.is_set():
+                await self._confirm(stream)
+            if stream.progress.transcript and stream.has_begun.is_set():
                 await self._catch_up(stream, stream.progress.transcript)
             await stream.has_news.wait()
+
+    async def _confirm(self, stream: _Stream) -> None:
+        """A job may wait for a day, and outlasts its key. While the store is away, the stream waits."""
+        has_started = stream.progress.started.is_set()
+        try:
+            await stream.confirm()
+        except ApiError as error:
+            if error.status == 401:
+                raise
+        else:
+            if has_started:
+                stream.has_begun.set()
 
     async def _catch_up(self, stream: _Stream, so_far: Transcript | ChoiceAnswer) -> None:
         for count, events in enumerate(stream.events.catch_up(so_far), 1):
