@@ -7,7 +7,11 @@ from unittest.mock import AsyncMock
 import pytest
 
 from shoal.front.accounts.keys import Account
-from tests.front.jobs.clients import ended, job, jsonl, line, sdk, submit, take
+from shoal.front.ids import records
+from shoal.store.base import upsert
+from tests.front.jobs.clients import ended, job, jsonl, line, once, results, sdk, submit, take
+from tests.front.jobs.test_passing_states import set_clocks
+from tests.front.jobs.test_pausing import jobs as pause
 from tests.front.scripted import chat, until
 
 NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
@@ -125,3 +129,30 @@ async def test_cancelled_jobs_of_a_replaced_version_hold_up_no_others(rig, monke
         rig.script(automatic=True)
         first.send()
         assert not (await ended(ada, (await ada.responses.create(**job())).id)).error
+
+
+async def test_a_batch_that_names_its_version_outlasts_a_publish(rig, here):
+    old, new = rig.models
+    await pause(rig, "pause")
+    lines = [line("a", model=old.version), line("b"), line("c", model=old.version[:16])]
+    batch = await submit(here, jsonl(lines))
+    await until(lambda: all(role.busy_versions() == [old.version] for role in rig.roles))
+    rig.serve(new, old)
+    await pause(rig, "resume")
+    done = await results(here, (await once(here.batches.retrieve, batch.id, "completed")).output_file_id)
+    versions = {each["custom_id"]: each["response"]["body"]["system_fingerprint"] for each in done}
+    assert versions == {"a": old.version, "b": new.version, "c": old.version}
+    await until(lambda: not any(role.busy_versions() for role in rig.roles))
+
+
+async def test_a_job_whose_id_is_lost_ends_and_can_be_deleted(rig, here, there, monkeypatch):
+    rig.script(automatic=False)
+    id = (await here.responses.create(**job(), **NAMED)).id
+    await once(there.responses.retrieve, id, "in_progress")
+    for front in rig.fronts:
+        await front._jobs.runner.stop("it is stopped for a repair")
+    [(key, _)] = await rig.store.real.scan(records.PREFIX)
+    await upsert(rig.store.real, key, lambda _: records.LOST)
+    set_clocks(rig, monkeypatch, 1.5 * 86_400)
+    await once(there.responses.retrieve, id, "failed")
+    await there.responses.delete(id)

@@ -31,18 +31,19 @@ class _Debt:
 
     It is all that was used, plus the allowance that went unused, less the allowance of all time. The first is
     a sum over the fronts and the second their greatest, so neither needs a lock. A new limit counts afresh.
+    A deposit counts as used too, but ends with its front, since nobody else could give it back.
     """
 
-    def __init__(self, counts: Counts, account: Account, what: str, per_minute: int) -> None:
-        self._counts, self._per_minute = counts, per_minute
+    def __init__(self, counts: SharedCounts, account: Account, what: str, per_minute: int) -> None:
+        self._counts, self._deposits, self._per_minute = counts.lasting, counts.held, per_minute
         self._used, self._unused = (
             f"{each} {what} {per_minute} {account.name}" for each in ("used", "unused")
         )
 
-    def add(self, units: int, now_s: float) -> None:
+    def add(self, units: int, now_s: float, is_deposit: bool = False) -> None:
         if (spare := self._spare(now_s)) > self._unused_units():
             self._counts.set(self._unused, spare)
-        self._counts.add(self._used, units)
+        (self._deposits if is_deposit else self._counts).add(self._used, units)
 
     def excess(self, now_s: float) -> float:
         """With one more unit."""
@@ -55,7 +56,9 @@ class _Debt:
             raise ApiError(429, "rate_limit_exceeded", refusal, retry_after_s=retry_after_s)
 
     def _spare(self, now_s: float) -> float:
-        return now_s * self._per_minute / 60 - self._counts.total(self._used)
+        return (
+            now_s * self._per_minute / 60 - self._counts.total(self._used) - self._deposits.total(self._used)
+        )
 
     def _unused_units(self) -> float:
         return max(self._counts.values(self._unused), default=0.0)
@@ -146,7 +149,7 @@ class Quotas:
         count_use: Callable[[str], None] = lambda account: None,
         counts: SharedCounts | None = None,
     ) -> None:
-        counts = counts or SharedCounts()
+        self._counts = counts = counts or SharedCounts()
         self._count_use, self._held, self._lasting = count_use, counts.held, counts.lasting
         self._loading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(LOADS_AT_ONCE))
         self._reading = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(READS_AT_ONCE))
@@ -192,7 +195,7 @@ class Quotas:
 
     def count_request(self, account: Account, now_s: float) -> None:
         if limit := account.requests_per_minute:
-            requests = _Debt(self._lasting, account, "requests", limit)
+            requests = _Debt(self._counts, account, "requests", limit)
             requests.check(now_s, f"The account '{account.name}' may send {limit} requests a minute.")
             requests.add(1, now_s)
         self._count_use(account.name)
@@ -338,9 +341,8 @@ class Quotas:
 
     def hold(self, deposit: Deposit, tokens: int, prompts: int, now_s: float) -> None:
         """In place of what it held before."""
-        if tokens != deposit.tokens:
-            self.charge(deposit.account, tokens - deposit.tokens, now_s)
         if deposit.account.tokens_per_minute:
+            self._tokens(deposit.account).add(tokens - deposit.tokens, now_s, is_deposit=True)
             self._held.add(f"unstarted {deposit.account.name}", prompts - deposit.prompts)
         deposit.tokens, deposit.prompts = tokens, prompts
 
@@ -362,4 +364,4 @@ class Quotas:
             self._tokens(account).add(tokens, now_s)
 
     def _tokens(self, account: Account) -> _Debt:
-        return _Debt(self._lasting, account, "tokens", account.tokens_per_minute)
+        return _Debt(self._counts, account, "tokens", account.tokens_per_minute)

@@ -19,6 +19,7 @@ FIRST_PAUSE_S, MAX_PAUSE_S = 1.0, 8.0
 FINAL_CODES = {
     "bad_input",
     "context_length_exceeded",
+    "id_lost",
     "id_reused",
     "invalid_api_key",
     "model_not_found",

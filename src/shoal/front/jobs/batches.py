@@ -77,12 +77,13 @@ class Batches:
         is_new = False
         if not batch:
             file = await self._input(account.name, order, deadline_s)
-            wish = self._router.decision_on(request).wish or Wish()
-            if self._router.may_forward(request):
-                first = outline_of(await first_body(self._storage, file, order.endpoint))
-                wish = await self._router.wish(request, first.model, account)
-                if (far := await self._pass_on(request, order, wish)) is not None:
-                    return far
+            first = outline_of(await first_body(self._storage, file, order.endpoint))
+            wish = await self._router.wish(request, first.model, account)
+            if (
+                self._router.may_forward(request)
+                and (far := await self._pass_on(request, order, wish)) is not None
+            ):
+                return far
             now_s = self._runner.clock.now()
             id = new_id("batch_", now_s)
             if request_id:
@@ -98,6 +99,7 @@ class Batches:
                 metadata=order.metadata,
                 deadline_at_s=now_s + deadline_s,
                 ends_s=now_s + runs_s,
+                version=self._runs.requester.serving(wish.version) if wish.version else "",
                 key_stamp=key_stamp_of(account),
                 due=self._runner.clock.uptime_in(runs_s),
                 home=self._router.home_for(request, wish),

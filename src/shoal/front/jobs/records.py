@@ -233,6 +233,7 @@ class BatchJob(Job, frozen=True, kw_only=True):
     results: dict[str, Content] = {}  # "output" and "error", unless empty or deleted.
     cancelling_s: float | None = None
     has_expired: bool = False  # Its time ran out while some line had no result.
+    version: str = ""  # That its first line names. It must not retire.
 
     @property
     def size_bytes(self) -> int:

@@ -87,6 +87,7 @@ def _attempt_of(job: ResponseJob, account: Account, trace: Trace) -> Attempt:
     request = _parse(job.body, "response")
     attempt = attempt_at(account, job.request_id, request, job.body, trace, False)
     attempt.job_minute, attempt.home = job.minute, job.home
+    attempt.held_version = request.pinned_version or ""
     return attempt
 
 
@@ -114,13 +115,22 @@ class Requester:
             recount()
         serving = self._role.map and self._role.map.serving
         for attempt, timeout in self._spare.items():
-            if serving and attempt.version not in (None, serving) and timeout.when() is None:
+            if (
+                serving
+                and attempt.version not in (None, serving, attempt.held_version)
+                and not timeout.when()
+            ):
                 timeout.reschedule(asyncio.get_running_loop().time() + self._role.settings.old_version_s)
+
+    def serving(self, beginning: str) -> str:
+        """The serving version, if it begins so."""
+        serving = (self._role.map and self._role.map.serving) or ""
+        return serving if serving.startswith(beginning) else ""
 
     def goes_first(self, queue_entry: QueueEntry) -> bool:
         """It holds a version that has been replaced, whose room the next publish may need."""
         serving = self._role.map and self._role.map.serving
-        return bool(serving) and queue_entry.version not in ("", serving)
+        return bool(serving) and queue_entry.kind == "response" and queue_entry.version not in ("", serving)
 
     def _has_job_ahead(self, account: str) -> bool:
         """A cancelled job's traceback may keep that line long after it has emptied."""
@@ -212,6 +222,8 @@ class Requester:
         account = await self.account(batch.account, batch.key_stamp)
         attempt = attempt_at(account, None, _parse(body, kind), body, progress.trace, True)
         attempt.line_id, attempt.home = id, batch.home
+        if (pinned := attempt.request.pinned_version) and batch.version.startswith(pinned):
+            attempt.held_version = batch.version
         try:
             async with asyncio.timeout(None) as timeout:
                 self._spare[attempt] = timeout

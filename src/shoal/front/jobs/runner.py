@@ -20,7 +20,7 @@ from shoal.front.folder_wait import Withheld
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
-from shoal.front.jobs.records import Job, Kind, Name, QueueEntry, ResponseJob
+from shoal.front.jobs.records import BatchJob, Job, Kind, Name, QueueEntry, ResponseJob
 from shoal.front.jobs.roster import News, Roster
 from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled
 from shoal.front.requests.attempt import quota_key
@@ -115,7 +115,7 @@ class Runner:
 
     async def accept(self, kind: Kind, head: J, over: Name | None = None, version: str = "") -> J:
         """Returns the job that has its id, which is an earlier one if there is one."""
-        queue_entry = replace(self._queue_entry(kind, head), version=version)
+        queue_entry = self._queue_entry(kind, head, version)
         progress = self.progress(head.name)
         progress.due_s = time.monotonic() + head.ends_s - self.clock.now()
         self.check_room(kind, head.account, head.name.key)
@@ -276,7 +276,7 @@ class Runner:
         is_kept = self.fleets.keeper(job.home, job.version) == self.fleets.own
         return is_kept or (is_overdue and self.fleets.closes_for(job.home, job.version))
 
-    def _queue_entry(self, kind: Kind, head: Job) -> QueueEntry:
+    def _queue_entry(self, kind: Kind, head: Job, version: str = "") -> QueueEntry:
         return QueueEntry(
             head.name,
             kind,
@@ -285,6 +285,7 @@ class Runner:
             head.created_s,
             head.ends_s,
             head.weight,
+            version=head.version if isinstance(head, BatchJob) else version,
             due=head.due,
             home=head.home,
             key_stamp=head.key_stamp,

@@ -71,6 +71,7 @@ class Attempt:
         self.refusal = refusal  # Of its body, by this release. Then `request` is as earlier ones read it.
         self.wish: Wish | None = None  # Once its model's name has been looked up.
         self.home: Home | None = None  # Of its job, once that has been accepted.
+        self.held_version = ""  # That it names, and that its job's queue entry keeps from retiring.
         self.heading: Heading | None = None  # Once its id is bound,
         self.weight = Weight(0, 0)  # and so is this.
         self.meter: Meter | None = None  # Once it runs.
