@@ -77,8 +77,7 @@ class Batches:
         is_new = False
         if not batch:
             file = await self._input(account.name, order, deadline_s)
-            first = outline_of(await first_body(self._storage, file, order.endpoint))
-            wish = await self._router.wish(request, first.model, account)
+            wish = await self._wish(request, account, order, file)
             if (
                 self._router.may_forward(request)
                 and (far := await self._pass_on(request, order, wish)) is not None
@@ -146,6 +145,16 @@ class Batches:
         await self._files.make_room(account, LEAST_BYTES)
         self._runner.check_room("batch", account)
         return file
+
+    async def _wish(self, request: web.Request, account: Account, order: _Order, file: File) -> Wish:
+        """Its first line's. Unless that must choose a fleet, the batch can wait for a damaged file."""
+        try:
+            body = await first_body(self._storage, file, order.endpoint)
+        except ApiError as error:
+            if error.code != "file_gone" or self._router.may_forward(request):
+                raise
+            body = b""
+        return await self._router.wish(request, outline_of(body).model, account)
 
     async def _pass_on(self, request: web.Request, order: _Order, wish: Wish) -> web.StreamResponse | None:
         """A batch runs in one fleet, which its first line's `wish` decides. None if that is this one."""
