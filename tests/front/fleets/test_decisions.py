@@ -150,7 +150,18 @@ async def test_a_repeated_post_shows_its_jobs_place_at_any_fleet(rig):
         assert shown["shoal"]["place"] == 1
 
 
+async def test_a_batch_whose_first_line_names_a_version_is_left_to_the_fleet_that_has_it(rig):
+    await rig.arrange(*TWO_VERSIONS)
+    await rig.fill(1)
+    async with sdk(rig.urls[1]) as client:
+        await new_batch(client, chat(model=rig.models[1].version))
+    rig.lose_far_fleet(is_away=True)
+    [queue_entry] = await (jobs := rig.fronts[0]._jobs).storage.queue_entries()
+    assert not jobs.runner._is_for_this_fleet(queue_entry)
+
+
 async def test_a_batch_that_names_a_version_waits_for_the_fleet_that_has_it(rig, monkeypatch):
+    monkeypatch.setattr(rig.fronts[1]._jobs._requester, "serving", lambda _: "")  # As for a later line.
     await rig.arrange(*TWO_VERSIONS)
     await rig.fill(1)
     async with sdk(rig.urls[1]) as client:
