@@ -18,3 +18,13 @@
 And the upgrade, which has no model, would have had to list every begun job as one that it may fail. Stored answers need the old rule anyway, so an earlier id just keeps it.
 
 **Jobs.** The upgrade lists a begun response if any model might answer it otherwise: if it may call a tool, or has such earlier calls, a low effort, or an unusual order of roles. It lists a batch if a line that its release took is refused now.
+
+**A check against 0.4.0.** A throwaway script drew 4,000 bodies of all three APIs, with odd keys and orders of roles, for six published templates and six others. It resolved each with the installed 0.4.0, and with this release's reading of an earlier id.
+
+| Of the 3,572 that 0.4.0 took | Bodies |
+| --- | --- |
+| Known by the same hash | All |
+| Still under their revision, with the same prompt, grammar and markup | 2,524 |
+| Under revision 10, with another prompt, budget or refusal | 608 |
+| Under revision 10 and resolved alike, as when only the judging of calls differs | 440 |
+| Under revision 10, and not foreseen by the upgrade's list | 0 |

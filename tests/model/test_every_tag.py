@@ -4,6 +4,7 @@ import json
 import re
 
 import pytest
+from msgspec.structs import replace
 
 from shoal.text.dialect import BARE, FENCED, INVOKED, KEYED, LISTED, NUMBERED, TAGGED, TYPED, XML
 from shoal.text.facts import ValueRefused
@@ -44,7 +45,8 @@ class Model:
         self.dialect, signs = DIALECTS[name]
         body = {"tools": tools or [tool("save", SAVE), tool("clock")], "max_tokens": 900} | more
         template = f"{{% raw %}}{signs}{{% endraw %}}{{{{ tools | tojson }}}}{TURNS}{ending}"
-        self.vocabulary, _, self.resolved = prepare(toy, template, body, stop_tokens=[0])
+        wide = replace(toy.manifest.architecture, context=100_000)
+        self.vocabulary, _, self.resolved = prepare(toy, template, body, stop_tokens=[0], architecture=wide)
 
     def calls(self, calls):
         return self.dialect.write([(name, json.dumps(arguments)) for name, arguments in calls], str)
@@ -159,6 +161,13 @@ def test_a_value_has_its_type_whatever_other_tools_came_with_it(toy, name):  # n
     assert model.reply(model.calls(calls))[2] == calls
     with pytest.raises(RequestError, match="'order' are too intricate"):
         Model(toy, name, [tool("order", either_or(lambda key: {"properties": {key: {"minLength": 1}}}))])
+
+
+def test_choices_that_multiply_are_refused_before_they_fill_memory(toy):  # noqa: F811
+    long = {"properties": {"kind": {"enum": ["a" * 20_000]}}}
+    rules = [{"anyOf": [{"properties": {f"k{n}": kind}} for kind in (TEXT, INTEGER)]} for n in range(7)]
+    with pytest.raises(RequestError, match="too intricate to give"):
+        Model(toy, "keyed", [tool("order", {"allOf": [long, *rules]})])
 
 
 @pytest.mark.parametrize("more", [{}, {"tools": [], "tool_choice": "none"}])

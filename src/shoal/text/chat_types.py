@@ -19,7 +19,10 @@ _NOTES = {
     *("annotations", "cache_control", "created_at", "id", "index", "metadata", "parsed", "phase"),
     *("provider_specific_fields", "status", "timestamp", "tool_name", "type"),
 }
-_NOTES_OF_PARTS = {"citations", "logprobs", "parsed_output", "prompt_cache_breakpoint", "signature"}
+_NOTES_OF_PARTS = {
+    *("citations", "extras", "logprobs", "parsed_output", "prompt_cache_breakpoint", "provider_data"),
+    "signature",
+}
 _FAILED = "Error: "  # No chat template has a place for a result's failure.
 FAILURES = ("failed", "error")  # As a result's `status`.
 _THOUGHT_NAMES = ("reasoning_content", "reasoning", "reasoning_text", "thinking")

@@ -1,9 +1,10 @@
 """The types of a tool's keys, for arguments between tags. Both the grammar and the reader go by these."""
 
-import contextlib
 import json
 from collections.abc import Sequence
 from typing import NamedTuple
+
+import msgspec
 
 from shoal.text.fields import Json
 from shoal.text.parameters import OTHER_KEYS, PADDED, UNSETTLED, Kinds
@@ -12,9 +13,10 @@ from shoal.text.parsing.schemas import Case, Document, Keywords, Schema, constan
 from shoal.text.parsing.values import MAX_KEYS
 from shoal.text.unions import Choice
 
-OWN_STEPS = 20_000  # For each tool. Those that need more share one budget.
+OWN_STEPS = 2000  # For each tool. Those that need more share one budget.
 ANY = tuple(kinds([]))
 
+_KEYS_A_STEP = _CHARACTERS_A_STEP = 8
 _CHOICES = "anyOf", "oneOf"
 _OTHER_NAMES = {"str": "string", "int": "integer", "float": "number", "bool": "boolean"}
 _OTHER_NAMES |= {"list": "array", "dict": "object"}
@@ -30,14 +32,27 @@ def parameter_types(schema: Json, shared: Rules, is_strict: bool = True, may_wai
 
     If the tool is not strict, a key that takes no string takes any type, so that any text is a value.
     """
-    with contextlib.suppress(TooIntricate):
-        return _Keys(schema, False, Rules(OWN_STEPS)).types(is_strict, may_wait)
-    return _TypedKeys(schema, False, shared).types(is_strict, may_wait)
+    keys = _Keys(schema, False, Rules(OWN_STEPS))
+    try:
+        types = keys.types(is_strict, may_wait)
+    except TooIntricate:
+        keys.go_on_with(shared)
+        types = keys.types(is_strict, may_wait)
+    for choice in types.choices:  # Each reply keeps them.
+        shared.spend(len(msgspec.json.encode(choice)) // _CHARACTERS_A_STEP)
+    return types
 
 
 class _Keys(Document):
+    _is_brief = False
+
+    def go_on_with(self, budget: Rules) -> None:
+        """Without the choices that only say which keys are required, since their number multiplies."""
+        self._rules, self._is_brief = budget, True
+
     def types(self, is_strict: bool, may_wait: bool) -> Types:
         cases = self.cases([self.root])
+        self._rules.spend(sum(len(each.properties) for case in cases for each in case) // _KEYS_A_STEP)
         listed = [{key: None for each in case for key in each.properties} for case in cases]
         keys = dict.fromkeys([OTHER_KEYS, *(key for own in listed for key in own)])
         if len(keys) > MAX_KEYS:
@@ -45,6 +60,7 @@ class _Keys(Document):
         found: Kinds = {}
         open_keys = []
         for key in keys:
+            self._rules.spend(len(cases) // _KEYS_A_STEP)
             listing = [case for case, own in zip(cases, listed, strict=True) if key in own]
             allowed = [self._kinds(case, key) for case in listing or cases]
             met = {kind for each in allowed for kind in each}
@@ -60,16 +76,21 @@ class _Keys(Document):
 
     def _choice(self, case: Case, keys: list[str], open_keys: list[str]) -> Choice:
         named = {key: [constants(inner) for inner in self._values(case, key)] for key in keys}
+        self._rules.spend(sum(len(each.required) for each in case) // _KEYS_A_STEP)
         return Choice(
             open_keys,
             {key: self._kinds(case, key) for key in keys},
             [key for each in case for key in each.required],
             {
-                key: [json.dumps(value) for each in lists for value in (each or {}).values()]
+                key: [self._spelled(value) for each in lists for value in (each or {}).values()]
                 for key, lists in named.items()
                 if lists and None not in lists
             },
         )
+
+    def _spelled(self, constant: object) -> str:
+        self._rules.spend(len(text := json.dumps(constant)) // _CHARACTERS_A_STEP)
+        return text
 
     def _kinds(self, case: Case, key: str) -> tuple[str, ...]:
         met = {kind for inner in self._values(case, key) for kind in _kinds_met(inner)}
@@ -86,21 +107,17 @@ class _Keys(Document):
             schema = schema | {"type": usual}
         return super()._parse(schema)
 
-
-class _TypedKeys(_Keys):
-    """It leaves out choices that only say which keys are required, since their number multiplies."""
-
-    def _parse(self, schema: Schema) -> Keywords:
-        keywords = super()._parse(schema)
-        for name in _CHOICES:
-            choices = getattr(keywords, name) or []
-            if choices and all(self._says_no_type(choice) for choice in choices):
+    def _keywords(self, schema: Schema) -> Keywords:
+        keywords = super()._keywords(schema)
+        for name in _CHOICES if self._is_brief else ():
+            choices = getattr(keywords, name)
+            if choices and all(map(self._says_no_type, choices)):
                 setattr(keywords, name, None)
         return keywords
 
     def _says_no_type(self, choice: Schema) -> bool:
-        keywords = super()._parse(choice) if isinstance(choice, dict) else None
-        return keywords is not None and keywords == Keywords(required=keywords.required)
+        keywords = super()._keywords(choice)
+        return keywords == Keywords(required=keywords.required)
 
 
 def _kinds_met(case: Case) -> Sequence[str]:
