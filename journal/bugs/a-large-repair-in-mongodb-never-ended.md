@@ -8,7 +8,7 @@
 
 **Fix.** The copies are made first, outside any transaction. Ids, answers, parts, records from the backup and plain deletes are then written one by one, since a second run still finds the rest. Only what depends on each other shares the last transaction: the ledger, the identity, and what the log of endings must change again. The report of a run that broke off is carried into the next.
 
-**Test.** `test_many_large_records_in_mongodb_share_no_transaction` in `tests/repair/test_lost_writes.py`.
+**Test.** `test_more_large_records_are_repaired_in_mongodb_than_fit_one_transaction` in `tests/repair/test_lost_writes.py`.
 
 **Failed tries.** Deleting documents with damaged keys last broke the unique index on the key's copy. They now go in the transaction that writes their key.
 

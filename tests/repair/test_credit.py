@@ -153,3 +153,36 @@ async def test_totals_that_are_lost_with_their_runs_are_owned_up_to(lone, tmp_pa
     keys = keys_of(ledger, records.SHARDS) + keys_of(ledger, records.RUNS)
     at_once, _, report = await repaired(ledger, lone, keys, None)
     assert at_once.total() < ledger.earned.total() / 2 and "may lack any credit" in report
+
+
+@pytest.mark.parametrize("has_unnamed", [False, True])
+async def test_a_store_that_went_back_to_any_write_and_a_backup_of_any_other_count_nothing_twice(
+    tmp_path, lone, has_unnamed
+):
+    async def note(call, key, effect):
+        answer = effect()
+        if ledger.store.records != states[-1]:
+            states.append(dict(ledger.store.records))
+        return answer
+
+    ledger, rng = Ledger(), random.Random(0)
+    states, ledger.folder = [dict(ledger.store.records)], Folder(ledger.store.client(note))
+    for _ in range(3):
+        await ledger.work()
+        await ledger.fold(HOUR_S)
+    for number in range(150):
+        own, theirs = (MemoryStore(dict(rng.choice(states))) for _ in range(2))
+        await backup.back_up(theirs, file := tmp_path / f"backup-{number}", records.PREFIX, records.HEAD)
+        least = Counter(await Balances(MemoryStore(dict(own.records))).page())
+        least |= Counter(await Balances(theirs).page())
+        mending = await plan(own, Damage(lost_writes=1, has_unnamed=has_unnamed), lone.settings, file)
+        for key, record in list(mending.writes()):
+            own.records.pop(key, None)
+            own.records |= {key: record} if record else {}
+        assert Counter(await Balances(own).page()) == least
+        writer = CreditWriter(own)
+        for call in ledger.calls:
+            writer.credit(*call)
+        await writer.commit()
+        await Folder(own).fold(0, "")
+        assert Counter(await Balances(own).page()) == ledger.earned

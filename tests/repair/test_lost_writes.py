@@ -173,17 +173,10 @@ def test_a_lost_total_has_all_use_whose_pages_are_still_there(site, has_backup):
 
 
 @pytest.mark.cluster
-def test_many_large_records_in_mongodb_share_no_transaction(shared, monkeypatch):
-    from shoal.repair import shared as module
-
-    async def write(records, changes, *strays):
-        sizes.append(len(changes))
-        await real(records, changes, *strays)
-
-    keys, sizes, real = [f"{KINDS[3]}{number}" for number in range(20)], [], module._write
+def test_more_large_records_are_repaired_in_mongodb_than_fit_one_transaction(shared):
+    keys = [f"{KINDS[3]}{number}" for number in range(100)]
     shared.put(values := dict.fromkeys(keys, bytes(1 << 20)))
     shared.back_up()
     shared.records.update_many({"_id": {"$in": keys}}, {"$bit": {"revision": {"xor": 1}}})
-    monkeypatch.setattr(module, "_write", write)
     shared.repair()
-    assert shared.values().items() >= values.items() and max(sizes) == 1
+    assert shared.values().items() >= values.items()
