@@ -10,7 +10,7 @@ from collections.abc import Collection
 import msgspec
 
 from shoal.errors import BadInput
-from shoal.store.base import Store, scan_all, update
+from shoal.store.base import Store, for_all, scan_all, update
 from shoal.store.sound import scan_sound
 
 PREFIX = "account/"
@@ -73,9 +73,9 @@ async def end_volunteers(store: Store, stamp: float) -> None:
         ends = {name: ENDED for name in (_VALID, _SUSPENDED) if fields.get(name) not in (None, ENDED)}
         return msgspec.json.encode(fields | ends) if ends else value
 
-    async for key, record in scan_sound(store, PREFIX + VOLUNTEERS):
-        if end(record.value) != record.value:
-            await update(store, key, end)
+    found = scan_sound(store, PREFIX + VOLUNTEERS)
+    due = [key async for key, record in found if end(record.value) != record.value]
+    await for_all(due, lambda key: update(store, key, end))
 
 
 async def revoked_accounts(store: Store) -> list[str]:
@@ -100,8 +100,7 @@ async def suspended_accounts(store: Store, rollback: str | None = None) -> list[
 async def reinstate(store: Store, names: Collection[str]) -> None:
     if unknown := set(names).difference(await suspended_accounts(store)):
         raise BadInput(f"the account {min(unknown)!r} has no suspended key")
-    for name in names:
-        await update(store, PREFIX + name, _reinstated)
+    await for_all(names, lambda name: update(store, PREFIX + name, _reinstated))
 
 
 async def reinstate_all(store: Store, rollback: str) -> None:
@@ -110,8 +109,9 @@ async def reinstate_all(store: Store, rollback: str) -> None:
     def change(value: bytes) -> bytes:
         return _reinstated(value) if _fields(value).get(_ROLLBACK) == rollback else value
 
-    for name in await suspended_accounts(store, rollback):
-        await update(store, PREFIX + name, change)
+    await for_all(
+        await suspended_accounts(store, rollback), lambda name: update(store, PREFIX + name, change)
+    )
 
 
 def _reinstated(value: bytes) -> bytes:

@@ -1,5 +1,6 @@
 """What an ending does to an account, when the command fails or the store goes back."""
 
+import asyncio
 from unittest.mock import AsyncMock
 
 import pytest
@@ -8,7 +9,7 @@ from shoal.cluster import bans
 from shoal.cluster.endings import effects
 from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts.keys import Account, Accounts, Limits
-from shoal.store import keys
+from shoal.store import identity, keys
 from shoal.store.base import StoreAway
 from tests.store.endings.test_copies import no_flushes, works  # noqa: F401
 from tests.store.fakes import MemoryStore
@@ -77,3 +78,21 @@ async def test_a_volunteers_record_from_before_the_end_of_the_terms_has_no_key(t
     store.records |= {key: record for key, record in before.items() if key.startswith(keys.PREFIX)}
     await repeat(tmp_path / "a", store)
     assert not await works(store, ended) and await works(store, later)
+
+
+async def test_many_accounts_are_suspended_and_reinstated_in_few_rounds_of_the_store(store):
+    async def in_rounds(call, key, effect):
+        nonlocal waiting, rounds
+        if call == "scan":  # The fake reads one record at a time.
+            return effect()
+        rounds, waiting = rounds + (not waiting), waiting + 1
+        await asyncio.sleep(0)
+        waiting -= 1
+        return effect()
+
+    waiting = rounds = 0
+    made = [await accounts(store).create(Account(f"user-{number}")) for number in range(500)]
+    await identity.set_back(store.client(in_rounds), "forced")
+    assert len(await keys.suspended_accounts(store)) == len(made)
+    await keys.reinstate_all(store.client(in_rounds), "forced")
+    assert rounds < 100 and all([await works(store, key) for key in made])
