@@ -81,7 +81,7 @@ Each coordinator now keeps and applies all entries, and not only its own.
 - All stewards append to one record. That was tried only with three coordinators.
 - Stewards that meet a restored store at the same moment may each give it the same lost entries. The copies are harmless, and go when they expire.
 - A folder's damaged line is lost if the store has lost that entry too, and no other folder has it.
-- If a restore sets no store aside, knows no later mark than its backup's, and its clock is behind the last restore's, lost entries can outrank new ones.
+- If a restore knows no later mark than its backup's, and its clock is behind the last restore's, a lost entry can end a new key. [Bans hold](bugs/a-slow-clock-let-a-lost-lift-outrank-a-ban.md).
 - Keys that were rotated before 0.4 left no trace. Revoked keys and bans did, so the first comparison gives those entries, with stamps below all others.
 
 ## Tests

@@ -5,9 +5,12 @@ import secrets
 
 import pytest
 
+from shoal.ledger import records
 from shoal.store import identity
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
+from tests.repair.conftest import lone  # noqa: F401
+from tests.repair.test_credit import keys_of, live, repaired
 from tests.store.members import TIMEOUT_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
 from tests.store.test_replacing import server  # noqa: F401
@@ -69,3 +72,11 @@ def test_an_old_release_binds_no_id_under_store_uri_between_the_fences_two_comma
     """One that the upgrade could not see. See journal/admitted.md."""
     (site := Site(tmp_path, server["between"])).upgrade_until("records renamed")
     assert not binds_anew(site.old, USED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger has only one copy of these")
+@pytest.mark.parametrize("prefix", [records.BATCHES, records.SHARDS])
+async def test_no_one_damaged_record_loses_confirmed_credit(lone, tmp_path, monkeypatch, prefix):  # noqa: F811
+    ledger = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60, 71, 76])
+    for key in keys_of(ledger, prefix):
+        assert (await repaired(ledger, lone, [key], None))[0] == ledger.earned

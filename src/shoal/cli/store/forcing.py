@@ -8,6 +8,7 @@ import click
 from shoal.cli.store.accounts import tell_of_suspended_keys
 from shoal.cli.store.common import VOIDS, config_option, with_store, yes_option
 from shoal.cli.store.members import members_of, survey_until
+from shoal.cluster.endings import effects
 from shoal.cluster.stores import (
     secret_tag,
 )
@@ -76,7 +77,13 @@ def _force_secret(config: Settings, yes: bool) -> None:
 
 def _set_back(config: Settings, name: str, secret: str = "", tries: Collection[str] = ()) -> None:
     seen = identity.Witness(config.dir).read()
-    with_store(config, lambda store: identity.set_back(store, name, seen, secret, tries), guarded=False)
+
+    async def set_back(store: Store) -> None:
+        if seen and (found := await identity.read(store)) and found.id not in seen.past | {seen.id}:
+            await effects.outrank_folder(config.dir, store)  # Of two restores, this one was chosen.
+        await identity.set_back(store, name, seen, secret, tries)
+
+    with_store(config, set_back, guarded=False)
 
 
 def _force_members(config: Settings, yes: bool) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from shoal.cluster import bans
+from shoal.cluster.endings import pages
 from shoal.cluster.endings.entries import (
     FIRST_STAMP,
     Deleted,
@@ -19,6 +20,7 @@ from shoal.cluster.endings.entries import (
     Latest,
     Listed,
     Marked,
+    Page,
     Rebound,
     Taken,
     TermsEnded,
@@ -27,7 +29,7 @@ from shoal.cluster.endings.entries import (
 from shoal.cluster.endings.folder import Folder
 from shoal.cluster.state import KEYS_ENDED_KEY, TERMS_KEY
 from shoal.ledger import attestations
-from shoal.store import identity, keys
+from shoal.store import formats, identity, keys
 from shoal.store.base import Store, StoreAway, scan_large, update, upsert
 from shoal.wire.credentials import attestation_name
 
@@ -42,6 +44,7 @@ async def repeat(folder: Path, store: Store) -> None:
     found = await identity.read(store) or identity.StoreIdentity("")
     entries = (each for each in Folder(folder).read() if each.counts_in(found.is_trial))
     latest = await _latest(folder, found)
+    await _outrank(store, found, latest)
     await apply_orders(store, list(latest))
     if ends := [each.stamp for each in latest if isinstance(each.act, TermsEnded)]:
         await _end_terms(store, max(ends), found.founded)
@@ -58,6 +61,26 @@ async def repeat_keys(folder: Path, store: Store) -> None:
             store, *(each.stamp for each in latest if isinstance(each.act, TermsEnded))
         )
         await _repeat_in_records(store, [each for each in latest if isinstance(each.act, KeyEnded)])
+
+
+async def outrank_folder(folder: Path, store: Store) -> None:
+    if (found := await identity.read(store)) and found.format == formats.FORMAT:
+        await _outrank(store, found, await _latest(folder, found))
+
+
+async def _outrank(store: Store, found: identity.StoreIdentity, latest: Latest) -> None:
+    """A restore under a slow clock may begin below lost stamps. Its bans and all later acts must hold."""
+    lost, first = max((each.stamp for each in latest), default=0), Page().next_stamp(found.begun)
+    if not found.begun or lost < first or lost < await pages.next_stamp(store):
+        return
+    listed = await bans.read(store)
+    own = [
+        Entry(Listed(on, name, True), stamp=lost + 1, is_rehearsed=found.is_trial)
+        for on, name in listed.entries()
+        if first <= listed.stamps.get(f"{on} {name}", 0) <= lost + 1
+    ]
+    await apply_orders(store, own)
+    await pages.append(store, own, above=lost + 1)
 
 
 async def _latest(folder: Path, found: identity.StoreIdentity) -> Latest:

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 
 import msgspec
 
-from shoal.cluster.endings.entries import PAGE_ENTRIES, Entry, Page
+from shoal.cluster.endings.entries import FIRST_STAMP, PAGE_ENTRIES, Entry, Page
 from shoal.store import identity
 from shoal.store.base import Record, Store, StoreAway
 from shoal.store.checksums import Damaged
@@ -59,12 +59,15 @@ async def next_stamp(store: Store) -> int:
     return page_of(record).next_stamp(found.begun if found else 0)
 
 
-async def append(store: Store, entries: Sequence[Entry]) -> list[Entry]:
-    """Returns them with their stamps. After a failure they may be there, which is harmless."""
+async def append(store: Store, entries: Sequence[Entry], above: int = 0) -> list[Entry]:
+    """Returns them with their stamps. After a failure they may be there, which is harmless.
+
+    All stamps from now on are `above` that one.
+    """
     while True:
         found, record = await asyncio.gather(identity.read(store), read_head(store))
         old, found = page_of(record), found or identity.StoreIdentity("")
-        new = old.followed_by(entries, found.begun, found.is_trial)
+        new = old.followed_by(entries, max(found.begun, above // FIRST_STAMP), found.is_trial)
         if record and new.start != old.start:
             # A restored head may go on in another way than the backup's later pages, so content names it too.
             digest = hashlib.sha256(record.value).hexdigest()[:16]
