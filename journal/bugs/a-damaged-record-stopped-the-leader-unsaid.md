@@ -15,4 +15,4 @@
 
 **Not taken.** Failing `/readyz` for any damage would take a whole cluster out of its load balancer for one old request id. Writing cards and heartbeats anew would hide a failing disk, and need a rule for each kind of record.
 
-**Tests.** `tests/repair/test_unrepaired.py`.
+**Tests.** `tests/repair/test_unrepaired.py`. One run also damaged a record of each kind in turn, under a lone coordinator with SQLite. Every chat got 200, or its error or `/readyz` named the repair.

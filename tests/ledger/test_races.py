@@ -198,7 +198,7 @@ async def test_after_a_day_only_totals_remain_and_claims_are_refused(store, fold
     writer.credit(*call)
     assert (await writer.commit())(call[1])
     await folder.fold(PAST_WINDOW_S, day())
-    assert {key.split("/")[1] for key in store.records} == {"clock", "head", "shards"}
+    assert {key.split("/")[1] for key in store.records} == {"clock", "head", "shards", "twins"}
     writer.credit(*call)
     assert not (await writer.commit())(call[1])
     fresh = work(writer, 3)

@@ -74,9 +74,8 @@ def test_an_old_release_binds_no_id_under_store_uri_between_the_fences_two_comma
     assert not binds_anew(site.old, USED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger has only one copy of these")
-@pytest.mark.parametrize("prefix", [records.BATCHES, records.SHARDS])
-async def test_no_one_damaged_record_loses_confirmed_credit(lone, tmp_path, monkeypatch, prefix):  # noqa: F811
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger has only one copy of a batch")
+async def test_no_one_damaged_record_loses_confirmed_credit(lone, tmp_path, monkeypatch):  # noqa: F811
     ledger = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60, 71, 76])
-    for key in keys_of(ledger, prefix):
+    for key in keys_of(ledger, records.BATCHES):
         assert (await repaired(ledger, lone, [key], None))[0] == ledger.earned

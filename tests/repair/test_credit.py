@@ -84,21 +84,29 @@ def keys_of(ledger, prefix=records.PREFIX):
 async def test_any_one_record_costs_only_what_the_report_owns_up_to(lone, tmp_path, monkeypatch, has_backup):
     ledger = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60, 71, 76])
     kinds = {key.split("/")[1] for key in keys_of(ledger)}
-    assert kinds == {"batches", "clock", "dates", "days", "head", "runs", "shards"}
+    assert kinds == {"batches", "clock", "dates", "days", "head", "runs", "shards", "twins"}
     for key in keys_of(ledger):
         at_once, claimed, report = await repaired(ledger, lone, [key], has_backup and tmp_path / "backup")
         assert at_once <= claimed <= ledger.earned, key
         if key.startswith(records.BATCHES):
             assert at_once < claimed == ledger.earned and "are lost" in report
-        elif key.startswith(records.SHARDS) and not has_backup:
-            assert all(device in report for device in ledger.earned - claimed) and "may lack" in report
         else:
             assert at_once == ledger.earned, key
+    for key in keys_of(ledger, records.SHARDS):
+        both = [key, records.twin_of(key)]
+        at_once, claimed, report = await repaired(ledger, lone, both, has_backup and tmp_path / "backup")
+        assert at_once <= claimed <= ledger.earned
+        if has_backup:
+            assert at_once == ledger.earned
+        else:
+            assert all(device in report for device in ledger.earned - claimed) and "may lack" in report
 
 
 async def test_a_shard_is_whole_without_a_backup_while_no_run_is_forgotten(lone, tmp_path, monkeypatch):
     ledger = await live(tmp_path, monkeypatch, hours=[1, 2])
-    at_once, claimed, report = await repaired(ledger, lone, keys_of(ledger, records.SHARDS), None)
+    at_once, claimed, report = await repaired(
+        ledger, lone, keys_of(ledger, (records.SHARDS, records.TWINS)), None
+    )
     assert at_once == claimed == ledger.earned and "They are whole" in report
 
 
@@ -142,7 +150,9 @@ async def test_calls_that_were_only_asked_for_never_become_credit(lone, tmp_path
     writer.credit(device, unpaid, 100, 50)
     await writer.commit()
     await ledger.fold()
-    assert (await repaired(ledger, lone, keys_of(ledger, records.SHARDS), None))[1] == ledger.earned
+    assert (await repaired(ledger, lone, keys_of(ledger, (records.SHARDS, records.TWINS)), None))[
+        1
+    ] == ledger.earned
     del ledger.store.records[key := records.run_key(unpaid)]
     mending = await plan(ledger.store, Damage({key: Remains()}), lone.settings, None)
     assert not mending.changes.get(key), "a thief of that secret could claim whatever it lists"
@@ -150,7 +160,7 @@ async def test_calls_that_were_only_asked_for_never_become_credit(lone, tmp_path
 
 async def test_totals_that_are_lost_with_their_runs_are_owned_up_to(lone, tmp_path, monkeypatch):
     ledger = await live(tmp_path, monkeypatch, hours=[1])
-    keys = keys_of(ledger, records.SHARDS) + keys_of(ledger, records.RUNS)
+    keys = keys_of(ledger, (records.SHARDS, records.TWINS, records.RUNS))
     at_once, _, report = await repaired(ledger, lone, keys, None)
     assert at_once.total() < ledger.earned.total() / 2 and "may lack any credit" in report
 

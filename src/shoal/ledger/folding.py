@@ -241,7 +241,20 @@ async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devic
                 records.relabel(shard.labels, device, label)
         return _encode_within_limit(shard)
 
-    await update(store, records.shard_key(index), add)
+    async def copy(twin: Record | None) -> bytes | None:
+        return added.value if added and _serial_of(twin) < _serial_of(added) else None
+
+    added = await update(store, key := records.shard_key(index), add)
+    await update(store, records.twin_of(key), copy)
+
+
+class _Serial(records.Stored):
+    serial: int = 0
+
+
+def _serial_of(shard: Record | None) -> int:
+    """It decodes no more of it."""
+    return decode(shard, _Serial).serial
 
 
 def _encode_within_limit(shard: TotalsShard) -> bytes:

@@ -5,6 +5,7 @@ runs/<run>             the intervals that the totals already count              
 deeds/<device>         the key that holds an id from protocol 1                        for good
 dates/<run>            the date of a run begun before its writer reached the store     for good
 shards/<n>, days/<n>/  totals and names for a 128th of the devices; their past days    for good
+twins/<n>              a copy of that shard, which only a repair reads                 for good
 head, clock            the fold under way and the floor of runs; the round and time
 """
 
@@ -27,6 +28,7 @@ BATCHES = "credit/batches/"
 RUNS = "credit/runs/"
 DATES = "credit/dates/"
 SHARDS = "credit/shards/"
+TWINS = "credit/twins/"
 DAYS = "credit/days/"
 
 SHARD_COUNT = 128
@@ -209,6 +211,10 @@ def run_key(run: bytes) -> str:
 
 def date_key(run: bytes) -> str:
     return DATES + run.hex()
+
+
+def twin_of(shard_key: str) -> str:
+    return TWINS + shard_key.removeprefix(SHARDS)
 
 
 def shard_key(shard: int) -> str:

@@ -24,7 +24,17 @@ def _decode(value: bytes | None, kind: type[T]) -> T:
     return msgspec.msgpack.decode(value, type=kind) if value else kind()
 
 
+async def _take_twins(mending: Mending) -> None:
+    """A twin lacks at most the fold under way, which the head still has."""
+    for key in mending.lost_under(records.SHARDS):
+        if twin := await mending.get(records.twin_of(key)):
+            mending.changes[key] = twin
+            mending.lost.remove(key)
+            mending.tell(key, "the store had a second copy")
+
+
 async def mend(mending: Mending) -> None:
+    await _take_twins(mending)
     if not any(map(mending.lost_under, _KINDS)):
         return
     shards = {key: _decode(value, TotalsShard) async for key, value in mending.items(records.SHARDS)}
@@ -167,7 +177,7 @@ async def _spread_anew(mending: Mending, head: Head, shards: dict[str, TotalsSha
                 count
             )
 
-    old = set(shards)
+    old = {*shards, *map(records.twin_of, shards)}
     async for key, value in mending.items(records.DAYS):
         old.add(key)
         add(key.split("/")[3], _decode(value, dict[str, Count]))

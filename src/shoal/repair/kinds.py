@@ -226,6 +226,7 @@ KINDS = (
     Kind(attestations.PREFIX, _deed, is_logged=True),
     *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
     *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS)),
+    Kind(ledger.TWINS, _dropped()),
     Kind(identity.KEY, None, lasts=True),
     Kind(election.KEY, _leader, lasts=True),
     Kind(watermark.PREFIX, _count, is_passing=True),
