@@ -10,6 +10,9 @@ from shoal.dispatch.planning.calls import BATCH, REPLY
 from shoal.ledger.balances import Balances
 from shoal.wire import messages
 from shoal.wire.market_messages import Grants
+from tests.dispatch.asking import Asker
+from tests.dispatch.test_policy import throttle
+from tests.promises.invariants import check_tables
 from tests.promises.lies import add_to_sums, flip_bit
 from tests.promises.rig import Rig
 from tests.promises.station import RULES
@@ -196,6 +199,27 @@ def test_a_slow_holder_does_not_keep_those_on_probation_from_serving():
     alone.device.on(Event.UNFIT, rig.now)
     pool.arrange(rig.now, probation=probation)
     assert not pool.ranking.lacks_holders
+
+
+@pytest.mark.parametrize("fail", [None, false_proofs, hanging_up])
+def test_devices_on_probation_prove_rows_that_wait_and_no_row_waits_for_them(fail):
+    def seconds_to_read(phones):
+        rig = Rig()
+        rig.network, rig.after_tick = "shared", lambda station: check_tables(station.dispatcher)
+        kept = throttle(rig.device(delay_s=0.02), 0.004)
+        idle = [throttle(phone, 0.004) for phone in rig.phones(phones)]
+        rig.warm_up()
+        pool, asker, began_at = after_many_lies(rig, kept)[0], Asker(rig), rig.now
+        rig.run(1.5)
+        for phone in idle if fail else ():
+            fail(phone)
+        for _ in range(20):
+            asker.ask(*(asker.row() for _ in range(16)), prompt_tokens=600)
+        rig.run_until(lambda: len(asker.checked_at) == 20)
+        assert fail or len(pool.on_probation) == len(idle)
+        return rig.now - began_at - 1.5
+
+    assert seconds_to_read(2) < (1.1 if fail else 0.7) * seconds_to_read(0)
 
 
 def tell_credit(rig):

@@ -203,3 +203,21 @@ def test_a_claim_never_feeds_a_token():
     holder.let_go()
     rig.finish(reply)
     rig.settle()
+
+
+def test_sums_whose_proofs_only_wait_their_turn_are_paid_with_no_claim():
+    rig = Rig()
+    summer, _ = rig.device(), rig.phones()
+    rig.warm_up()
+    policies = rig.station.dispatcher._planner.policies.values()
+    for policy in policies:
+        policy.deal = lambda *_: None
+    reply = rig.chat(max_tokens=4)
+    rig.run(rig.rules.proofs_timeout_s + 10)
+    assert summer.receipts.count and not reply.tokens
+    for policy in policies:
+        del policy.deal
+    rig.finish(reply)
+    rig.run(3)
+    assert not summer.receipts.count and not fates(summer, "unchecked")
+    rig.settle()

@@ -40,7 +40,7 @@ from shoal.runtime.allowance import Allowance
 from shoal.wire.connection import Connection
 from shoal.wire.listing_messages import ListDevices
 from shoal.wire.market_messages import FromMarket, Grants, Lead
-from shoal.wire.row_messages import Attach, Drop, Health, Keep, Rows, Stuck, ToDispatcher
+from shoal.wire.row_messages import Attach, Drop, Echo, Health, Keep, Rows, Stuck, ToDispatcher
 
 FromPeer = ToDispatcher | FromMarket | ListDevices
 CHORES_A_REVIEW = 8  # Housekeeping comes in small parts, so that no reply waits for it all.
@@ -134,6 +134,8 @@ class Dispatcher:
                 self._bundles.keep(bundle, rows)
             case Drop(bundle_id) if bundle := self._bundles.clients[link].bundles.get(bundle_id):
                 self._bundles.drop(bundle)
+            case Echo():
+                link.send(message)
             case Attach():
                 self._bundles.clients[link] = EngineClient(link)
                 link.send(self._health())
@@ -339,7 +341,7 @@ class Dispatcher:
         yield from self._step(now)
         now = yield
         self._learn(now)  # No call may be freed before it has taught.
-        give_up_sums(self._tables, self._credit, now - self._rules.proofs_timeout_s)
+        give_up_sums(self._tables, self._credit, now - self._rules.proofs_timeout_s, self._bundles.has_stuck)
         self._credit.record_judged()
         yield
         self._tables.sweep()
@@ -373,6 +375,8 @@ class Dispatcher:
             if is_urgent or (at % CHORES_A_REVIEW == 0 and (is_due or lacks_holders)):
                 pool.arrange(now, self.load.sharing, self.load.strain, probation)
                 policy.canaries.review(now - self._lease_manager.heartbeat_s, now)
+                if pool.on_probation and self.load.busy < rules.straining_busy[1]:
+                    policy.employ_idle(now)
         if self._chores % CHORES_A_REVIEW == CHORES_A_REVIEW // 2:
             yield from self._sweep()
         elif self._chores % CHORES_A_REVIEW == 1 or now > self._reported_at + LATE_REVIEWS * rules.review_s:

@@ -129,6 +129,8 @@ class Rules:
     probation_growth: int = 4
     most_pieces_after_lies: int = 4096
     most_pieces_after_drops: int = 64
+    most_batches_ahead: int = 32  # While work waits, so many of them get a batch of proofs in each review,
+    most_rows_ahead: int = 4096  # of the last so many rows.
     networks_forgiven: int = 8  # With more that lie, all newcomers must.
 
     # With fewer holders a slice, one outage can take them all. Those that are quiet so long are then pinged.

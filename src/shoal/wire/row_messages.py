@@ -41,6 +41,12 @@ class Drop(Message, gc=False):
     bundle: int
 
 
+class Echo(Message):
+    """The dispatcher sends it back at once."""
+
+    sent_at: float
+
+
 class ExpertOutput(Message, tag="Mixed", gc=False):
     """The packed total of each row's experts. If it is not yet checked, a `Verdict` follows."""
 
@@ -82,5 +88,5 @@ class Health(Message):
     starvation: int = 0  # How badly its machine keeps the dispatcher from running: 0, 1 or 2.
 
 
-ToDispatcher = Attach | Rows | Keep | Drop
-FromDispatcher = ExpertOutput | Verdict | Stuck | Health
+ToDispatcher = Attach | Rows | Keep | Drop | Echo
+FromDispatcher = ExpertOutput | Verdict | Stuck | Health | Echo

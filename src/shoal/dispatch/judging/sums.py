@@ -15,14 +15,19 @@ def judge_sums(tables: Tables, bundles: Bundles, credit: Credit, now: float) -> 
             bundles.take_back(row, used_picks)
 
 
-def give_up_sums(tables: Tables, credit: Credit, sent_before: float) -> None:
-    """Devices can claim those whose proofs have not come. Those that a bundle wants are still judged."""
+def give_up_sums(tables: Tables, credit: Credit, sent_before: float, is_stuck: bool) -> None:
+    """Devices can claim those whose proofs have not come. Those that a bundle wants are still judged.
+
+    A claim for one of those would only fill the uplinks that its proofs wait for. So its device is told
+    only if it is leaving, or if `is_stuck` says that some bundle lacks a holder.
+    """
     calls, sums = tables.calls, tables.sums
     is_old = (calls.unjudged_sums > 0) & (calls.sent_at < sent_before)
     if is_old.any():
-        credit.hand_back(np.flatnonzero(is_old))
-        waiting = np.flatnonzero(sums.taken)
+        old, waiting = np.flatnonzero(is_old), np.flatnonzero(sums.taken)
         is_old[sums.call[waiting[tables.rows.unchecked[sums.row[waiting]] != 0]]] = False
+        leaving = [seat for seat in np.unique(calls.seat[old]) if tables.seats.device[seat].leaving]
+        credit.hand_back(old[is_old[old] | np.isin(calls.seat[old], leaving) | is_stuck])
         _release(tables, waiting[is_old[sums.call[waiting]]])
         calls.fate[is_old] = Fate.SETTLED
 

@@ -1,18 +1,21 @@
 """A holder that looks bad gets no work, so it could never show that it has mended. It gets copies.
 
 They are not marked as hedges. Holders on probation get them too, and idle ones a few.
+A right proof is used whoever made it, so those on probation also prove rows that wait for other holders.
 """
 
 import logging
 from collections import OrderedDict
+from collections.abc import Iterator, Mapping
 from math import inf
 
 import numpy as np
 
 from shoal.dispatch.devices.health import TAKING_CALLS
+from shoal.dispatch.planning.calls import Call
 from shoal.dispatch.planning.pool import Holder, Pool
 from shoal.dispatch.rules import Rules
-from shoal.dispatch.tables import ITEM, Tables, pack_items
+from shoal.dispatch.tables import ITEM, Tables, each_pick, pack_items
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +50,27 @@ class Canaries:
             self._logged_at = now
             log.warning("cell %d has %d of its %d holders on probation", pool.key[0], aside, aside + others)
         self.waiting = OrderedDict.fromkeys(holder for holder in self.waiting if holder in self._pool)
+
+    def proofs_ahead(self, owed: Mapping[int, Mapping[int, Call]]) -> Iterator[tuple[Holder, bytes]]:
+        """For idle holders on probation: the proofs that others would come to last, and still would."""
+        pool, rows, seats = self._pool, self._tables.rows, self._tables.seats
+        wanted = (rows.queued | rows.unasked) & rows.unchecked * (rows.pool == pool.number)
+        calls = [call for holder in pool.on_probation for call in owed[holder.seat].values()]
+        asked = np.frombuffer(b"".join([call.items for call in calls if not call.overdue]), ITEM)
+        np.bitwise_and.at(wanted, asked["row"], ~asked["picks"])
+        slots = np.flatnonzero(wanted)
+        slots = slots[np.argsort(-rows.order[slots])[: self._rules.most_rows_ahead]]
+        at, pick = np.nonzero(each_pick(wanted[slots], rows.width))
+        slots, slices, is_open = slots[at], rows.slices[slots[at], pick], np.ones(len(at), np.bool_)
+        idle = [each for each in pool.on_probation if each in pool and not seats.handicap_s[each.seat]]
+        idle = sorted((each for each in idle if not owed[each.seat]), key=lambda it: seats.called_at[it.seat])
+        for holder in idle[: self._rules.most_batches_ahead]:
+            fit = pool.ranking.batch_s / (seats.proof_s[holder.seat] + seats.expert_s[holder.seat] or inf)
+            its = np.flatnonzero(is_open & np.frombuffer(holder.holds, np.bool_)[slices])
+            if len(its := its[: int(min(max(fit, 1), pool.most_proofs))]):
+                is_open[its], bits = False, np.uint64(1) << pick[its].astype(np.uint64)
+                starts = np.flatnonzero(np.diff(slots[its], prepend=-1))
+                yield holder, pack_items(slots[its[starts]], np.bitwise_or.reduceat(bits, starts))
 
     def choose(self, summed_by: Holder, items: bytes) -> tuple[Holder, bytes] | None:
         """The next holder that waits, and its copy of the first of these rows, if it can work on that."""

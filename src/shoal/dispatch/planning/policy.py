@@ -70,6 +70,14 @@ class Policy:
         else:
             _kernels.move(self.tables.bound, items, Move.PROOF_LOST)
 
+    def employ_idle(self, now: float) -> None:
+        """While work waits, holders on probation take some of it on, though nothing waits for them."""
+        pool = self.pool
+        is_behind = pool.queued.sum() > pool.ranking.pieces_per_s * pool.ranking.batch_s
+        if is_behind or pool.waiting_replies or pool.waiting_prompts:
+            for holder, items in self.canaries.proofs_ahead(self.caller.owed):
+                self.caller.send(holder, PROOFS, items, CANARY, now)
+
     def place_again(self, call: Call, now: float) -> bool:
         """The call is overdue, or has failed. Returns whether rows are left waiting."""
         rows, items = self.tables.rows, np.frombuffer(call.items, ITEM)
