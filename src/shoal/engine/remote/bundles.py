@@ -14,7 +14,17 @@ import msgspec
 from shoal.engine.chat import Chat, Pass
 from shoal.engine.remote.routes import Peer, Route, Routes
 from shoal.engine.rules import LEAST_SAMPLES, QUICKEST_FADES
-from shoal.wire.row_messages import Drop, ExpertOutput, FromDispatcher, Keep, Priority, Rows, Stuck, Verdict
+from shoal.wire.row_messages import (
+    Drop,
+    Echo,
+    ExpertOutput,
+    FromDispatcher,
+    Keep,
+    Priority,
+    Rows,
+    Stuck,
+    Verdict,
+)
 
 REPLY, PROMPT = Priority.REPLY, Priority.PROMPT
 
@@ -97,8 +107,10 @@ class Bundles:
                     self._judge(bundle, peer, message.right, now)
             elif type(message) is Stuck:
                 self._on_stuck(peer, message)
+            elif type(message) is Echo:
+                peer.lag.on_echo(now - message.sent_at)
             else:
-                self._routes.update(peer, message)  # type: ignore[arg-type]
+                self._routes.update(peer, message, now)  # type: ignore[arg-type]
 
     def cancel(self, pass_: Pass) -> None:
         for bundle_id in list(pass_.bundles):

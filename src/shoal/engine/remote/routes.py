@@ -1,20 +1,27 @@
-"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or starved."""
+"""Which dispatcher gets a layer's rows: the cell's primary, unless it is away, far weaker or slow."""
 
 import heapq
+import logging
 import random
 from collections.abc import Callable
+from math import inf
 
+from shoal.engine.remote.lags import ECHO_TICKS, FULL_BUSY, LEAST_LAG_S, Lag
 from shoal.engine.rules import ENOUGH_STRENGTH, QUIET_TICKS, UNREPORTED_TICKS
 from shoal.wire.cluster_map import Cell, cells_by_id, layer_of
 from shoal.wire.peers import Message
-from shoal.wire.row_messages import CellHealth, Health
+from shoal.wire.row_messages import CellHealth, Echo, Health
+
+log = logging.getLogger(__name__)
+
+THIN_LINK = 4  # Worse than any starvation that leaves echoes prompt.
 
 
 class Peer:
     """A dispatcher, for as long as its link lasts."""
 
     def __init__(self, send: Callable[[Message], None]) -> None:
-        self.send = send
+        self.send, self.lag, self.is_echo_due = send, Lag(), False
         self.alone: tuple[Peer, ...] = (self,)
         self.held: list[Message] = []  # What only saves it work goes with the next bundle, or the next tick.
         self.cells: dict[int, CellHealth] = {}
@@ -57,6 +64,7 @@ class Routes:
         self._best: dict[int, list[Route]] = {}
         self._by_layer: dict[int, list[int]] = {}  # The cells.
         self._primaries: set[str] = set()
+        self._lags, self._ticks = dict[str, Lag](), 0
 
     def follow(self, cells: list[Cell]) -> None:
         self.cells, self._by_layer = cells_by_id(cells), {}
@@ -82,9 +90,30 @@ class Routes:
         quiet = [peer for peer in self.peers.values() if peer.quiet_ticks == QUIET_TICKS]
         for peer in quiet:
             self._take(peer, [])
+        self._ticks += 1
+        if self._ticks % ECHO_TICKS == 0 and len(self.peers) > 1:
+            self._sound_links()
         return quiet
 
-    def update(self, peer: Peer, health: Health) -> None:
+    def _sound_links(self) -> None:
+        """A queue that all links have is this engine's own."""
+        shared_s = min(peer.lag.queued_s for peer in self.peers.values())
+        for name, peer in self.peers.items():
+            was_avoided, peer.is_echo_due = peer.lag.is_avoided, True
+            lag = peer.lag = self._lags.setdefault(name, peer.lag)
+            row_s = max((cell.reply_s for cell in peer.cells.values()), default=0.0)
+            lag.review(2 * shared_s + max(row_s, LEAST_LAG_S) if (peer.busy or 0.0) < FULL_BUSY else inf)
+            if lag.is_avoided != was_avoided:
+                self.changed()
+                if lag.is_avoided:
+                    log.warning(
+                        "rows queue for %.2f s on the way to %s, so it is avoided", lag.queued_s, name
+                    )
+
+    def update(self, peer: Peer, health: Health, now: float) -> None:
+        if peer.is_echo_due:
+            peer.is_echo_due = False
+            peer.send(Echo(now))
         peer.quiet_ticks, peer.busy = 0, next((cell.busy for cell in health.cells), None)
         peer.unreported_ticks = 0
         self._take(peer, health.cells)
@@ -153,7 +182,9 @@ class Routes:
             return None
 
         def handicap(name: str) -> int:
-            return self.peers[name].starvation + (name != names[0] and name in self._primaries)
+            peer = self.peers[name]
+            slowness = THIN_LINK if peer.lag.is_avoided else peer.starvation
+            return slowness + (name != names[0] and name in self._primaries)
 
         strong = [name for name, strength in strengths.items() if strength >= ENOUGH_STRENGTH * most]
         return self.peers[min(strong, key=handicap)]

@@ -1,0 +1,71 @@
+"""A layer leaves a primary whose link can't carry its work, and comes back once it can."""
+
+import pytest
+
+from shoal.engine.remote.lags import AVOIDED_ECHOES, ECHO_TICKS
+from shoal.engine.rules import TICK_S
+from shoal.wire.row_messages import ExpertOutput
+from tests.promises.rig import Rig
+
+AVOIDED_S = AVOIDED_ECHOES[0] * ECHO_TICKS * TICK_S
+
+
+def narrow(station):
+    """Each of its answers then takes `answer_s` of its link, and all that follows waits."""
+    rig, deliver, free_at, station.answer_s = station.rig, station.deliver, 0.0, 0.0
+
+    def in_turn(message, peer):
+        nonlocal free_at
+        free_at = max(free_at, rig.now) + station.answer_s * isinstance(message, ExpertOutput)
+        rig.after(free_at - rig.now, deliver, message, peer)
+
+    station.deliver = in_turn
+    return station
+
+
+@pytest.fixture
+def rig():
+    rig = Rig(2)
+    rig.device(delay_s=0.04)
+    rig.warm_up()
+    return rig
+
+
+def answers(rig, seconds):
+    """Of each dispatcher, while twelve chats run."""
+    before = [station.answers for station in rig.stations.values()]
+    for _ in range(int(4 * seconds)):
+        for _ in range(12 - sum(not reply.done for reply in rig.replies)):
+            rig.chat([5], 40, len(rig.replies))
+        rig.run(0.25)
+    return [station.answers - had for station, had in zip(rig.stations.values(), before, strict=True)]
+
+
+def test_work_leaves_a_thin_link_and_returns_to_a_mended_one(rig):
+    primary, sound = narrow(rig.station), answers(rig, 3)
+    assert sound[0] and not sound[1]
+    primary.answer_s = 0.025
+    answers(rig, 4)
+    thin = answers(rig, 3)
+    assert not thin[0] and thin[1] > 0.8 * sound[0]
+    answers(rig, AVOIDED_S)  # It is tried again, and then left for longer.
+    assert not answers(rig, AVOIDED_S)[0]
+    primary.answer_s = 0.0
+    rig.finish(*rig.replies)
+    rig.run(3 * AVOIDED_S)
+    assert not answers(rig, 2)[1]
+
+
+@pytest.mark.parametrize("cause", ["pauses", "a full core", "slow devices"])
+def test_other_delays_move_nothing(rig, cause):
+    primary = narrow(rig.station)
+    answers(rig, 1)
+    if cause == "a full core":
+        primary.cpu_share, primary.answer_s = 1.0, 0.025
+    elif cause == "slow devices":
+        rig.devices[0].delay_s *= 4
+    for _ in range(2):
+        primary.answer_s += 0.025 * (cause == "pauses")
+        assert not answers(rig, 0.75)[1]
+        primary.answer_s *= cause != "pauses"
+        assert not answers(rig, 2)[1]
