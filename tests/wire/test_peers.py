@@ -1,17 +1,20 @@
 import asyncio
 import contextlib
+import socket
 import ssl
 import struct
 
 import aiofastnet
 import msgspec
 import pytest
+import uvloop
 
 from shoal.deploy.certificates import make_authority, make_certificate
 from shoal.wire import peers
 from shoal.wire.chat_messages import Failed, FromEngine, Start, Stop, ToEngine, Token
 from shoal.wire.row_messages import Drop, ExpertOutput
 from tests.clusters import eventually
+from tests.cycles import no_collector
 
 SECURITY = peers.Security(b"t" * 32)
 
@@ -158,16 +161,31 @@ async def test_a_message_that_cannot_be_encoded_fails_only_its_stream():
 async def test_a_turns_messages_may_weigh_more_than_a_frame_and_a_single_one_may_not(
     server, monkeypatch, caplog
 ):
-    monkeypatch.setattr(peers, "MAX_FRAME_BYTES", 4000)
-    monkeypatch.setattr(peers, "LARGE_FRAME_BYTES", 1000)
+    monkeypatch.setattr(peers, "MAX_FRAME_BYTES", 4_000_000)
+    monkeypatch.setattr(peers, "LARGE_FRAME_BYTES", 1_000_000)
     address, heard, lost = server
     dialer = peers.Dialer(*address, SECURITY, Drop | ExpertOutput, lambda *_: None, timeout_s=60)
     with contextlib.closing(dialer):
         link = await eventually(lambda: dialer.link)
-        for message in (said := [ExpertOutput(at, True, bytes(500 * at)) for at in range(8)]):
+        for message in (said := [ExpertOutput(at, True, bytes(500_000 * at)) for at in range(8)]):
             link.send(message)
         await eventually(lambda: lost or heard == said)
         assert not lost
-        link.send(ExpertOutput(8, True, bytes(4000)))
+        link.send(ExpertOutput(8, True, bytes(4_000_000)))
         await eventually(lambda: lost)
         assert "ExpertOutput could not be encoded" in caplog.text
+
+
+def test_dials_that_fail_leave_no_cycles(monkeypatch):
+    async def dial_in_vain():
+        with socket.socket() as unheard, no_collector() as garbage:
+            unheard.bind(("127.0.0.1", 0))
+            dialer = peers.Dialer(*unheard.getsockname(), SECURITY, Drop, print)
+            await eventually(lambda: len(failures) > 5)
+            dialer.close()
+            return garbage()
+
+    failures = []
+    monkeypatch.setattr(peers, "REDIAL_S", (0.0, 0.0))
+    monkeypatch.setattr(peers.log, "log", lambda *_: failures.append(None))
+    assert "builtins.ConnectionRefusedError" not in uvloop.run(dial_in_vain())

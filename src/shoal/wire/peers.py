@@ -345,6 +345,7 @@ class Dialer:
             except OSError as error:
                 level = logging.WARNING if isinstance(error, ssl.SSLError) else logging.DEBUG
                 log.log(level, "cannot reach %s:%d: %r", host, port, error)
+                error.__traceback__ = None  # Its frames keep it, and a peer may be away for days.
             else:
                 try:
                     await link.closed.wait()
