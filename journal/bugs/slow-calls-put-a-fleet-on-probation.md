@@ -17,6 +17,7 @@
 3. While work waits, idle devices on probation prove the rows that others would reach last. These are canaries, so nothing waits for them, but a right proof is used. That also earns their way out.
 
 With the first two, none of the 1,500 was on probation, and the fleet read 1,760 tokens a second of 2,452 (emulated devices, five crowded cores).
+In virtual time, with eight phones on probation beside one trusted holder, the third cut a backlog's time from 4.5 s to 3.0.
 With all three, the cases of a liar with new ids, a flapping stranger and a holder of ever later sums still hold. The liar caused 3 rollbacks.
 
 **What else was weighed,** by reading.

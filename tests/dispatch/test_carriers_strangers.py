@@ -123,7 +123,9 @@ async def test_no_number_of_keys_is_too_much_for_a_carrier(start, monkeypatch):
     member.child.process.send_signal(signal.SIGSTOP)
     for _ in range(count := 2 * peers.MAX_UNSENT_BYTES // len(keys.stored)):
         member.remote._send_keys(keys)
+    link.flush()
     link._tick()
+    assert not link._transport.is_closing()
     news, link.on_frame = [], lambda some: (news.extend(some), member.remote.hear(some))
     member.child.process.send_signal(signal.SIGCONT)
     await served.ask(*engine)

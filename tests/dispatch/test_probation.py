@@ -217,6 +217,7 @@ def test_devices_on_probation_prove_rows_that_wait_and_no_row_waits_for_them(fai
             asker.ask(*(asker.row() for _ in range(16)), prompt_tokens=600)
         rig.run_until(lambda: len(asker.checked_at) == 20)
         assert fail or len(pool.on_probation) == len(idle)
+        assert fail or all(phone.right_pieces > 100 for phone in idle)  # Canaries alone give about 25.
         return rig.now - began_at - 1.5
 
     assert seconds_to_read(2) < (1.1 if fail else 0.7) * seconds_to_read(0)
