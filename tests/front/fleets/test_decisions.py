@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.fleets.choice import Home, keeper_of
 from shoal.front.jobs.records import ResponseJob
 from shoal.front.requests import crossing, router
+from shoal.text.fields import RequestError
 from tests.front.fleets.test_forwarding import ONE_MODEL, code_of, key_of, with_keys
 from tests.front.jobs.clients import job, sdk
 from tests.front.scripted import TIMEOUT_S, chat, until
@@ -174,6 +176,7 @@ async def test_a_batch_that_names_a_version_waits_for_the_fleet_that_has_it(rig,
 async def test_a_job_that_is_too_long_for_the_next_fleet_waits_for_its_own(rig, monkeypatch):
     await rig.arrange(*ONE_MODEL)
     await shrink(rig, 0, 4)
+    rig.roles[1].neighbours = {}  # So that it accepts the job itself.
     await rig.fill(1)
     async with sdk(rig.urls[1]) as client:
         id = (await client.responses.create(**job())).id
@@ -326,3 +329,16 @@ async def test_a_job_whose_id_is_bound_to_another_fleets_version_runs_there(rig)
     async with sdk(rig.urls[0]) as client:
         made = await client.responses.create(**job(), extra_headers=id)
         assert (await ended(client, made.id)).system_fingerprint == rig.models[1].version
+
+
+async def test_a_job_that_only_the_next_fleets_version_refuses_waits_for_its_own(rig, monkeypatch):
+    await rig.arrange(*TWO_VERSIONS)
+    refusing = AsyncMock(side_effect=RequestError("this version's template takes no tools"))
+    monkeypatch.setattr(rig.fronts[0]._replies._admission._prompts, "prepare", refusing)
+    rig.roles[1].neighbours = {}  # So that it accepts the job itself.
+    await rig.fill(1)
+    async with sdk(rig.urls[1]) as client:
+        id = (await client.responses.create(**job())).id
+        await until_near_fleet_has_tried(rig, monkeypatch)
+        make_room(rig, 1)
+        assert (await ended(client, id)).output

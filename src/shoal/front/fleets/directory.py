@@ -12,6 +12,7 @@ from shoal.model.format import Model
 from shoal.process.role import Role
 from shoal.store.base import Store
 from shoal.store.turns import Turns
+from shoal.text.fields import RequestError, TooLong
 
 
 class Fleets:
@@ -98,11 +99,17 @@ class Fleets:
         if wish.version and not (self._card.serving or "").startswith(wish.version):
             self._wait_for(each for each in self.all if (each.serving or "").startswith(wish.version))
 
-    def check_none_larger(self, home: Home, version: str) -> None:
-        """Before a job from there is called too long for good. It may be bound to a `version`."""
-        if home.fleet != self.own:
-            larger = (each for each in self.all if each.context > self._card.context and each.has(version))
-            self._wait_for(each for each in larger if choice.is_like(home, each, self.all))
+    def check_final(self, refusal: RequestError, home: Home, version: str) -> None:
+        """A job from there, which may be bound to a `version`, waits for a fleet that might not refuse it."""
+        if home.fleet == self.own:
+            return
+        alike = [each for each in self.all if choice.is_like(home, each, self.all) and each.has(version)]
+        if isinstance(refusal, TooLong):
+            self._wait_for(each for each in alike if each.context > self._card.context)
+        if not version:
+            self._wait_for(
+                each for each in alike if each.name == home.fleet and each.serving != self._card.serving
+            )
 
     def home_for(self, wish: Wish, caller: str) -> Home:
         """For a job that this front accepts now. The front that decided the `wish` may have known more."""

@@ -31,7 +31,7 @@ from shoal.front.requests.router import Router
 from shoal.front.requests.trace import Trace
 from shoal.process.role import Role
 from shoal.text.body import Kind, Request
-from shoal.text.fields import RequestError, TooLong
+from shoal.text.fields import RequestError
 from shoal.text.transcript import ChoiceAnswer, Transcript
 
 CHATS_POLL_S, KEY_POLL_S = 0.1, 0.5
@@ -270,9 +270,9 @@ class Requester:
                 answers = await self.router.metering(attempt.home.caller, attempt, running)
         except Exception as error:
             progress.note = str  # The attempt has the body, which a waiting job must not hold.
-            if isinstance(error, TooLong):
+            if isinstance(error, RequestError):
                 bound_to = attempt.version if attempt.is_job else None
-                self.router.fleets.check_none_larger(attempt.home, bound_to or "")
+                self.router.fleets.check_final(error, attempt.home, bound_to or "")
             raise
         finally:
             progress.trace.request_id = attempt.request_id or ""
