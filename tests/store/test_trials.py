@@ -109,6 +109,7 @@ async def test_a_trial_that_has_no_map_yet_makes_no_worker_forget_its_live_clust
     monkeypatch.setattr(machine, "get_json", AsyncMock(side_effect=[*answers, answers[-1]]))
     host = machine.Machine.__new__(machine.Machine)
     host._lookups, host._find_key = machine.Turns(min), None
+    host.elsewhere, host._is_lost = [], False
     host._urls, host.fronts, host.earlier_fronts, host._session, host._enrol = (
         ["http://c"],
         [],
