@@ -83,7 +83,7 @@ class Player:
                 0, key, "", "", [*system, *prompt], 0, 0.0, 1.0, tokens, [], b"", None, is_batch=is_batch
             )
             self.engine.handle(Link(hear), start, self.world.now)
-            self._step_at(self.world.now)
+            self.step_at(self.world.now)
 
         return turn
 
@@ -122,9 +122,9 @@ class Player:
                 drafts = self.engine.metrics()["drafts_a_pass"]
                 self.gauges.append((cell.fullness, cell.busy, 1000 * cell.queue_s, drafts))
         take([message], self.world.now)
-        self._step_at(self.world.now)
+        self.step_at(self.world.now)
 
-    def _step_at(self, due_at):
+    def step_at(self, due_at):
         if due_at < self._due_at:
             self._due_at = due_at
             self.world.at(due_at, self._step)
@@ -133,7 +133,7 @@ class Player:
         if (now := self.world.now) == self._due_at:
             step(self.engine, now)
             self._due_at = np.inf
-            self._step_at(max(min(self.engine.release(now), self.engine.prefill_due_at()), now) + LINK_S)
+            self.step_at(max(min(self.engine.release(now), self.engine.prefill_due_at()), now) + LINK_S)
 
     def _tick(self):
         world = self.world
@@ -142,7 +142,7 @@ class Player:
         load = self.engine.load()
         for other in self._others:
             self.engine.handle(other, load, world.now)
-        self._step_at(world.now)
+        self.step_at(world.now)
         world.at(world.now + TICK_S, self._tick)
 
 
@@ -172,14 +172,18 @@ def figures(player):
     return {name: np.round(value, 3).tolist() for name, value in found.items()}
 
 
-def run(scenario, rules, cpu, batch):
+def set_up(scenario, rules, cpu):
     random.seed(scenario.seed)
     with tempfile.TemporaryDirectory() as folder:
         model = Model.open(make_versions(scenario, Path(folder))[0])
         world = BusyWorld(cpu, scenario, model, DispatchRules(), Policy)
         layer = Chats(world, scenario, model)
     devices = gather_devices(world, scenario, layer.demand)
-    player = Player(world, scenario, layer, rules)
+    return world, devices, Player(world, scenario, layer, rules)
+
+
+def run(scenario, rules, cpu, batch):
+    world, devices, player = set_up(scenario, rules, cpu)
     for kind in scenario.chats:
         for slot in range(0, kind.sessions, player.layers):
             at_s = scenario.ramp_s * (slot / kind.sessions - 1) if kind.start_s is None else kind.start_s

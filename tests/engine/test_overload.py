@@ -33,6 +33,20 @@ class FullUplinks(Fleet):
             self.tick()
 
 
+class LateChecks(Fleet):
+    """Each check takes three seconds, however few there are."""
+
+    def __init__(self):
+        self._due_at = {}
+        super().__init__()
+
+    def _answer(self, bundle, owed):
+        if isinstance(owed, Rows) or self._due_at.setdefault(bundle, self.now + 3) <= self.now:
+            super()._answer(bundle, owed)
+        else:
+            self.owed[bundle] = owed
+
+
 def offer(fleet, per_s, seconds, timeout_s, make):
     """Each is stopped at its deadline, as by its front."""
     replies, stopped = [], 0
@@ -57,6 +71,12 @@ def test_chats_are_refused_when_checks_are_the_limit_and_no_reply_stands_still()
     assert len(fleet.owed) < 1000
 
 
+def test_checks_that_are_only_late_get_no_short_reply_refused():
+    fleet = LateChecks()
+    replies = offer(fleet, 10, 30, 20.0, lambda: ask(fleet, 2, 20.0, max_tokens=2))
+    assert all(reply.done for reply in replies) and fleet.metric("refusals_total") == 0
+
+
 @pytest.mark.parametrize("accounts", [1, 5])
 def test_four_times_the_prompts_that_it_can_read_leave_it_its_rate_of_finished_ones(accounts):
     fleet = narrow_fleet()
@@ -79,6 +99,16 @@ def test_replies_are_not_let_in_until_all_miss_their_deadlines():
     fleet.finish(ask(fleet, 1, max_tokens=40))
     replies = offer(fleet, 20, 24, 6.0, lambda: ask(fleet, 1, 6.0, max_tokens=40))[-160:]
     assert sum(reply.done for reply in replies) > 0.7 * sum(not reply.failure for reply in replies) > 15
+
+
+def test_a_guess_at_its_length_refuses_no_reply_while_the_others_end_in_time():
+    fleet = Fleet()
+    fleet.rows_a_turn = 4
+    fleet.finish(ask(fleet, 1, max_tokens=40))
+    for _ in range(30):
+        ask(fleet, 1, max_tokens=900)
+    fleet.run(6)
+    assert not ask(fleet, 1, 6.0, max_tokens=60).failure
 
 
 def test_one_accounts_backlog_on_a_full_fleet_gets_only_its_own_chats_refused():

@@ -221,7 +221,6 @@ class Pass(msgspec.Struct, eq=False):
     scored: int  # How many of its last rows need logits.
     weight: float  # Its work at one layer, in rows without attention.
     urgency: int = 0  # As in its orders.
-    lap: tuple[float, int] = 0.0, 0  # Of a reply's: when its decode began, and how many tokens were checked.
     slot: int = -1  # Its first in the trunk's arena, from its first order to its last.
     logits: int = -1  # The same for its rows of logits, while it is at a head.
     held_pages: "array[int] | None" = None  # Those that its last order writes, if it is abandoned meanwhile.
@@ -248,10 +247,7 @@ class Pass(msgspec.Struct, eq=False):
         weight = 2 + (end - start) * (1 + start / version.width)  # Reading the weights costs about two rows.
         is_reply = start >= chat.feed_until
         urgency = 0 if is_reply else SHORT if is_owed else SHORT + chat.turn.kind
-        lap = chat.timing.decode_start[0], token_buffer.checked
-        return cls(
-            chat, version, start, end, end - start, is_reply, scored, weight, urgency, lap, is_owed=is_owed
-        )
+        return cls(chat, version, start, end, end - start, is_reply, scored, weight, urgency, is_owed=is_owed)
 
     def pages(self, start: int) -> "array[int]":
         """Those of its sequence, from that position to its own end."""

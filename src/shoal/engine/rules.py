@@ -38,6 +38,8 @@ class Rules:
         0.8  # A new chat's expected delay may take this share of the time that it can spare,
     )
     harmless_delay: float = 0.1  # and this share of its deadline in any case.
+    wasting_share: float = 1 / 3  # Once so many replies miss their deadlines, a new chat's reply counts too,
+    refusing_share: float = 0.05  # for as long as so many chats are refused.
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.

@@ -110,7 +110,7 @@ class Admission:
         excess_s = self.deadlines.excess_s(chat, outlook, self._rules.booked_slack, now)
         if is_new:
             excess_s = max(excess_s, wait_s - self._rules.longest_wait_s)
-        return self._retry_after_s(excess_s, outlook) if excess_s > 0 else None
+        return self._refuse_if_late(excess_s, outlook)
 
     def enter(self, chat: Chat, now: float) -> None:
         """Lets it in, or gives it a place. Either way its listeners are told."""
@@ -314,7 +314,7 @@ class Admission:
             return None
         outlook = self._outlook(chat, 0.0, chat.uncomputed_tokens, self.running)
         excess_s = self.deadlines.excess_s(chat, outlook, 1.0, now)
-        return self._retry_after_s(excess_s, outlook) if excess_s > 0 else None
+        return self._refuse_if_late(excess_s, outlook)
 
     def _outlook(self, chat: Chat, wait_s: float, own_tokens: int, chats: int) -> Outlook:
         queue, headroom, fleet = self._queue(chat), self.headroom, self._budget.fleet
@@ -325,8 +325,11 @@ class Admission:
             return Outlook(wait_s, prompt_s, headroom.gap_with_s(chats + 1), headroom.idle_gap_s)
         return Outlook(wait_s, prompt_s)
 
-    def _retry_after_s(self, excess_s: float, outlook: Outlook) -> float:
-        """Prompts ahead of it pass in their time, and slow replies are quicker once some have ended."""
+    def _refuse_if_late(self, excess_s: float, outlook: Outlook) -> float | None:
+        """Returns when to try again: once the prompts ahead of it have passed, or some reply has ended."""
+        if excess_s <= 0:
+            return None
+        self.deadlines.on_refused()
         return min(excess_s, max(outlook.wait_s, self.headroom.wait_s(0)))
 
     def _reuse(self, chat: Chat, now: float) -> None:

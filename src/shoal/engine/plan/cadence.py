@@ -19,7 +19,7 @@ from collections import deque
 import numpy as np
 from numpy.typing import NDArray
 
-from shoal.engine.chat import Chat, Pass
+from shoal.engine.chat import Chat
 from shoal.engine.plan.needs import Needs, need_s
 from shoal.engine.rules import FRESH_S, LEAST_SAMPLES, MOST_SAMPLES, PAUSE_DECODES, Rules
 
@@ -61,12 +61,6 @@ class Cadence:
         self.decodes = Recent()
         self.unpaced_gaps = Recent()  # Between the checks of a chat's tokens.
         self.decode_s = 0.0  # The median of the latest.
-        self.checked_tokens = 0
-        self._ahead_s, self._ahead_tokens = (
-            rules.unchecked_s,
-            math.inf,
-        )  # Of its checks, a reply may be so far.
-        self._laps = Recent()  # The mean of those gaps, from the start of a pass to its check.
         self.delay_s = self.first_delay_s = 0.0  # The longest hold, and a first token's, without drafts.
         self.mean_burst = 1.0
         self.pace_s = self._least_pace_s = 0.0
@@ -89,33 +83,13 @@ class Cadence:
         self.mean_burst += max(1 / MOST_SAMPLES, 1 / self._bursts) * (burst - self.mean_burst)
         return decode_s
 
-    def add_lap(self, pass_: Pass, now: float) -> None:
-        """A reply's pass is checked. While checks queue, passes stay quick, and only this shows the load."""
-        began_at, checked = pass_.lap
-        self._laps.add((now - began_at) / max(pass_.end + 1 - checked, 1), now)
-
-    def latest(self, is_aging: bool, now: float) -> tuple[float, float]:
-        """The median decode and gap between checked tokens. If they age, they are 0 without recent ones."""
-        since = now - 2 * self.decode_s
-        not_before = now - max(FRESH_S, PAUSE_DECODES * self.decode_s) if is_aging else -math.inf
-        return self.decodes.median_since(since, not_before), self._laps.median_since(since, not_before)
-
-    def limit_unchecked(self, checked_gap_s: float, unit_s: float) -> None:
-        self._ahead_s = max(self._rules.unchecked_s, self._rules.check_units * unit_s)
-        self._ahead_tokens = self._ahead_s / checked_gap_s if checked_gap_s else math.inf
-
-    def is_far_ahead(self, chat: Chat, now: float) -> bool:
-        """Of its checks. Sums go before proofs, so replies that ran on would crowd those out."""
-        unchecked = chat.token_buffer.sampled - chat.token_buffer.checked
-        if unchecked >= self._rules.most_unchecked_tokens:
-            return True
-        if unchecked < self._rules.least_unchecked_passes * self.mean_burst:
-            return False
-        return unchecked >= self._ahead_tokens or now - (chat.passes[0].finished_at or now) > self._ahead_s
+    def fresh_decode_s(self, now: float) -> float:
+        """It is 0 if there has been none for a while."""
+        not_before = now - max(FRESH_S, PAUSE_DECODES * self.decode_s)
+        return self.decodes.median_since(now - 2 * self.decode_s, not_before)
 
     def add_checks(self, chat: Chat, tokens: int, now: float) -> None:
         """So many more of its reply's tokens are checked."""
-        self.checked_tokens += tokens
         timing, token_buffer = chat.timing, chat.token_buffer
         position, waited_s = token_buffer.checked - tokens, now - timing.checked_at
         for gap_s in ([waited_s] if timing.corners else []) + [0.0] * (tokens - 1):

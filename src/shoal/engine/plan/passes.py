@@ -13,6 +13,7 @@ from shoal.engine.drafter import Guess
 from shoal.engine.drafts.multi_token import Chain, ModuleDrafter
 from shoal.engine.kv.pages import Pages
 from shoal.engine.plan.cadence import Cadence
+from shoal.engine.plan.checks import Checks
 from shoal.engine.plan.drafting import Drafting
 from shoal.engine.plan.ready import Ready
 from shoal.engine.remote.bundles import Bundles
@@ -47,6 +48,7 @@ class Passes:
         self.bundles = Bundles(routes, self, self.ready.add)
         self._module = ModuleDrafter(routes, self.bundles, self.ready.add)
         self.moved: set[Chat] = set()  # Their prompts have, so admission may be able to send more.
+        self.checks = Checks(rules)
         self._returns = Returns(rules.turn_logits)
         self.rollbacks = 0
         self.work_tokens = 0
@@ -149,7 +151,7 @@ class Passes:
         token_buffer = chat.token_buffer
         if not chat.feed_until <= chat.fed < token_buffer.sampled or chat.sampled_all:
             return
-        if chat.passes and self._cadence.is_far_ahead(chat, now):
+        if chat.passes and self.checks.is_far_ahead(chat, self._cadence.mean_burst, now):
             return
         if not self._pages.promise(chat.sequence, token_buffer.sampled):
             if not chat.passes:
@@ -264,11 +266,9 @@ class Passes:
             if passes[0].failed:
                 self._events.on_grammar_failed(chat, now)
                 return
-            pass_ = passes.popleft()
-            sequence.settled = max(sequence.settled, pass_.end)
-            token_buffer.checked = max(token_buffer.checked, pass_.end + 1)
-            if pass_.is_reply:
-                self._cadence.add_lap(pass_, now)
+            end = passes.popleft().end
+            sequence.settled = max(sequence.settled, end)
+            token_buffer.checked = max(token_buffer.checked, end + 1)
         self.work_tokens += sequence.settled - was_settled
         if was_settled < chat.feed_until:
             self.moved.add(chat)
@@ -279,6 +279,7 @@ class Passes:
             paced = token_buffer.checked - max(was_checked, len(sequence.given), chat.repeats_until)
             if paced > 0 and not chat.request.is_batch:
                 self._cadence.add_checks(chat, paced, now)
+                self.checks.tokens += paced
             self._events.on_checked(chat, now)
 
     def _cut_back(self, chat: Chat, fed: int, tokens: int) -> None:

@@ -69,9 +69,11 @@ class Scheduler:
         batch_s = self.ready.costs[True].batch_s
         replies = sum(chat.is_under_way for chat in self._chats)
         # Many replies that all stand still are no sign that there is room again.
-        decode_s, checked_gap_s = cadence.latest(replies <= self._rules.few_chats, now)
-        cadence.limit_unchecked(checked_gap_s, gauge.unit_s)
-        decodes = DecodeTimes(decode_s, cadence.mean_burst, bundles.quickest_s, batch_s, checked_gap_s)
+        decode_s = cadence.decode_s if replies > self._rules.few_chats else cadence.fresh_decode_s(now)
+        checks = self.passes.checks
+        admission.deadlines.review(checks.tokens, elapsed_s)
+        checks.review(self._chats, gauge.unit_s, cadence.decode_s, elapsed_s)
+        decodes = DecodeTimes(decode_s, cadence.mean_burst, bundles.quickest_s, batch_s, checks.gap_s)
         admission.headroom.review(gauge, decodes, admission.running, admission.starting, elapsed_s)
         usage = Usage(
             chats=len(self._chats),
@@ -94,5 +96,4 @@ class Scheduler:
             gauge.load,
         )
         self.drafting.review(seen)
-        admission.deadlines.review(cadence.checked_tokens, elapsed_s)
         admission.review(elapsed_s, now)
