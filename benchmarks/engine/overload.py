@@ -2,7 +2,7 @@
 
     python -m benchmarks.engine.overload 1001 1002 --loads 1 2 4 10
 
-A number is a seed of the family, and a load is a multiple of the capacity that the dispatcher reports.
+Only a scenario's model and devices are used. A load is a multiple of the capacity that the dispatcher reports.
 Each request has a few times as long as one takes alone. A calm load follows the overload.
 """
 
@@ -16,10 +16,8 @@ import msgspec
 import numpy as np
 
 from benchmarks.dispatch.one_layer import WARM_UP_S
-from benchmarks.engine.scheduler import set_up
+from benchmarks.engine.scheduler import read_scenario, set_up
 from shoal.engine.rules import Rules
-from shoal.lab.family import draw_scenario
-from shoal.lab.scenario import Scenario
 from shoal.wire.chat_messages import Failed, Start, Stop, Token
 
 CALM_LOAD, CALM_S, RECOVERY_S, QUICK_S = 0.2, 25.0, 10.0, 1.0
@@ -59,9 +57,8 @@ def ask(player, at, prompt_tokens, reply_tokens, deadline_s):
     return request
 
 
-def run(seed, load, options):
-    scenario = msgspec.convert(draw_scenario(seed, 0.5, False), Scenario)
-    scenario = msgspec.structs.replace(scenario, drafts=None)
+def run(name, load, options):
+    scenario = msgspec.structs.replace(read_scenario(name), drafts=None)
     world, _, player = set_up(scenario, Rules(), options.cpu)
     lengths = options.prompt, options.reply
     alone = ask(player, WARM_UP_S + 1, *lengths, 600.0)
@@ -89,12 +86,12 @@ def run(seed, load, options):
         "worst_gap_s": gaps.max(),
         "later_failed_share": np.mean([not each.is_done for each in later] or [0]),
     }
-    return {"seed": seed, "load": load} | {name: round(float(value), 2) for name, value in found.items()}
+    return {"fleet": name, "load": load} | {key: round(float(value), 2) for key, value in found.items()}
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("seeds", type=int, nargs="+")
+    parser.add_argument("scenarios", nargs="+", help="files, or seeds of the family")
     parser.add_argument("--loads", type=float, nargs="+", default=[0.5, 1, 2, 4, 10])
     parser.add_argument("--prompt", type=int, default=60, help="its tokens")
     parser.add_argument("--reply", type=int, default=20, help="its tokens")
@@ -102,9 +99,9 @@ def main():
     parser.add_argument("--seconds", type=float, default=40.0, help="that are counted, after one deadline")
     parser.add_argument("--cpu", type=float, default=0.8, help="a dispatcher's costs, over those of 0.2.1")
     options = parser.parse_args()
-    for seed in options.seeds:
+    for name in options.scenarios:
         for load in options.loads:
-            print(json.dumps(run(seed, load, options)), flush=True)
+            print(json.dumps(run(name, load, options)), flush=True)
 
 
 if __name__ == "__main__":

@@ -172,6 +172,12 @@ def figures(player):
     return {name: np.round(value, 3).tolist() for name, value in found.items()}
 
 
+def read_scenario(name, load=0.5, bursts=False, seed=None):
+    if name.isdigit():
+        return msgspec.convert(draw_scenario(int(name), load, bursts), Scenario)
+    return load_scenario(Path(name), seed=seed)
+
+
 def set_up(scenario, rules, cpu):
     random.seed(scenario.seed)
     with tempfile.TemporaryDirectory() as folder:
@@ -208,11 +214,7 @@ def main():
     parser.add_argument("--batch", type=int, default=0, help="so many requests come as batch work")
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     options = parser.parse_args()
-    if options.scenario.isdigit():
-        tables = draw_scenario(int(options.scenario), options.load, options.bursts)
-        scenario = msgspec.convert(tables, Scenario)
-    else:
-        scenario = load_scenario(Path(options.scenario), seed=options.seed)
+    scenario = read_scenario(options.scenario, options.load, options.bursts, options.seed)
     if options.seconds:
         events = [event for event in scenario.events if event.at_s < options.seconds]
         scenario = replace(scenario, duration_s=options.seconds, events=events)

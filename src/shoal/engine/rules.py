@@ -40,13 +40,15 @@ class Rules:
     harmless_delay: float = 0.1  # and this share of its deadline in any case.
     wasting_share: float = 1 / 3  # Once so many replies miss their deadlines, a new chat's reply counts too,
     refusing_share: float = 0.05  # for as long as so many chats are refused.
+    caution_step: float = 0.03  # Meanwhile each miss makes it book so much less,
+    missed_share: float = 0.1  # and each other end takes back this share of that,
+    most_caution: float = 3.0  # within this factor.
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.
     few_chats: int = 8  # There is always room for so many.
 
     # The budget. A ceiling is a load of the fleet, which is 1 when it is full, and more while work queues.
-    full_load: float = 0.9  # From here on, each further reply slows the others.
     short_ceiling: float = 2.0
     long_ceilings: tuple[float, ...] = 0.7, 0.8, 1.15  # Where each prompt is held for
     long_waits_s: tuple[float, ...] = 0.0, 7.0, 20.0  # so long. Without replies, the last holds at once.

@@ -106,7 +106,7 @@ class Admission:
         ahead = queue.tokens_ahead(chat.turn.due)
         wait_s = self._time_s(queue, ahead) if queue.is_held else self._least_time_s(queue, ahead)
         own_tokens = chat.sequence.known - awaited.end if awaited else queue.unshared_tokens(chat)
-        outlook = self._outlook(chat, wait_s, own_tokens, self.running + self.starting)
+        outlook = self._outlook(chat, wait_s, own_tokens)
         excess_s = self.deadlines.excess_s(chat, outlook, self._rules.booked_slack, now)
         if is_new:
             excess_s = max(excess_s, wait_s - self._rules.longest_wait_s)
@@ -312,18 +312,15 @@ class Admission:
         """At its turn. Others may have passed it, or the fleet may have slowed."""
         if chat.ends_at == math.inf or chat.has_started or chat.is_under_way:
             return None
-        outlook = self._outlook(chat, 0.0, chat.uncomputed_tokens, self.running)
+        outlook = self._outlook(chat, 0.0, chat.uncomputed_tokens)
         excess_s = self.deadlines.excess_s(chat, outlook, 1.0, now)
         return self._refuse_if_late(excess_s, outlook)
 
-    def _outlook(self, chat: Chat, wait_s: float, own_tokens: int, chats: int) -> Outlook:
+    def _outlook(self, chat: Chat, wait_s: float, own_tokens: int) -> Outlook:
         queue, headroom, fleet = self._queue(chat), self.headroom, self._budget.fleet
-        wait_s += self._least_time_s(queue, queue.flying_tokens)
+        wait_s += max(queue.pace.flight_s(queue.flying_tokens), queue.flying_tokens * self._fleets_token_s)
         prompt_s = self._least_time_s(queue, own_tokens) + fleet.layers * fleet.row_s
-        is_full = self._budget.is_full or headroom.gap_s > self._rules.full_slowdown * headroom.idle_gap_s
-        if is_full and self.running > self._rules.few_chats:
-            return Outlook(wait_s, prompt_s, headroom.gap_with_s(chats + 1), headroom.idle_gap_s)
-        return Outlook(wait_s, prompt_s)
+        return Outlook(wait_s, prompt_s, headroom.gap_with_s(self.running + 1), headroom.idle_gap_s)
 
     def _refuse_if_late(self, excess_s: float, outlook: Outlook) -> float | None:
         """Returns when to try again: once the prompts ahead of it have passed, or some reply has ended."""

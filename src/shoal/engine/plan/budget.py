@@ -73,7 +73,6 @@ class Budget:
         self.replies_per_s = 0.0  # Their passes.
         self.drafts_a_pass = float(rules.most_drafts)
         self.slowdown = 0.0  # Its replies' time at a layer, over an idle fleet's. 0 without replies.
-        self.is_full = False  # The fleet is, or this engine.
         self._held_reviews = 0  # Through so many in a row, prompts have waited for it here,
         self.held_s = 0.0  # and each for about so long, at the engines that hold any.
         self._rules = rules
@@ -143,7 +142,6 @@ class Budget:
         slowdowns = [each for each in (self.slowdown, *(other.of_idle for other in others)) if each]
         slowdown = fmean(slowdowns or [0.0])
         load = max(self.fleet.load, slowdown / rules.full_slowdown)
-        self.is_full = max(load, usage.busy) >= rules.full_load
         self._crowd.review(usage.chats, usage.replies, slowdown, elapsed_s)
         self._is_beside_replies = bool(slowdowns)
         long_ceiling, sharers = rules.long_ceilings[-1], 1 + holding

@@ -14,8 +14,8 @@ from shoal.engine.rules import FELT_S, FRESH_S, REMEMBERED_S, Rules
 class Outlook(NamedTuple):
     wait_s: float  # For the prompts that are ahead of it, or in flight.
     prompt_s: float  # For its own, up to its first token.
-    gap_s: float = 0.0  # Between its reply's tokens, if the fleet is full,
-    idle_gap_s: float = 0.0  # and if it were idle.
+    gap_s: float  # Between its reply's tokens,
+    idle_gap_s: float  # and the same on an idle fleet.
 
 
 class Deadlines:
@@ -24,8 +24,13 @@ class Deadlines:
         self._reply_tokens = self._stops = 0.0  # Lately.
         self._ends = self._misses = self._refusals = 0.0  # The same, with a shorter memory.
         self._is_wasting = False  # Replies miss their deadlines, or would if none were refused.
+        self._caution = 1.0  # Delays then count so many times, since no estimate has their long tail.
+        self._work_tokens, self._stood_s = 0, 0.0
 
-    def review(self, reply_tokens: int, elapsed_s: float) -> None:
+    def review(self, reply_tokens: int, work_tokens: int, elapsed_s: float) -> None:
+        """With the replies' tokens since the last review, and all the engine's work so far."""
+        self._stood_s = self._stood_s + elapsed_s if work_tokens == self._work_tokens else 0.0
+        self._work_tokens = work_tokens
         rules, left = self._rules, math.exp(-elapsed_s / REMEMBERED_S)
         self._reply_tokens, self._stops = left * self._reply_tokens + reply_tokens, left * self._stops
         left = math.exp(-elapsed_s / (2 * FRESH_S))
@@ -37,15 +42,21 @@ class Deadlines:
         is_missing = self._misses > rules.wasting_share * max(self._ends, rules.few_chats)
         is_refusing = self._refusals > rules.refusing_share * max(self._ends, rules.few_chats)
         self._is_wasting = is_missing or (self._is_wasting and is_refusing)
+        if not self._is_wasting:
+            self._caution = 1.0
 
     def on_end(self, chat: Chat, now: float) -> None:
-        """A reply that stood still at its deadline met a fault, and not the load."""
-        if chat.is_under_way:
-            is_short = chat.token_buffer.sampled < chat.most_tokens
-            is_due = now > chat.ends_at - FELT_S
-            self._ends += 1
-            self._stops += is_short and not is_due
-            self._misses += is_due and now < chat.timing.checked_at + FRESH_S
+        """Of one that ran. If it stood still at its deadline, it met a fault and not the load."""
+        is_due = now > chat.ends_at - FELT_S
+        self._ends += 1
+        self._stops += chat.is_under_way and chat.token_buffer.sampled < chat.most_tokens and not is_due
+        if is_due and not chat.waiting_for and self._stood_s < FELT_S:
+            self._misses += 1
+            self._caution = min(self._caution * (1 + self._rules.caution_step), self._rules.most_caution)
+        elif not is_due:
+            self._caution = max(
+                self._caution / (1 + self._rules.caution_step * self._rules.missed_share), 1.0
+            )
 
     def on_refused(self) -> None:
         self._refusals += 1
@@ -58,4 +69,4 @@ class Deadlines:
         if self._is_wasting and gaps * outlook.idle_gap_s < spare_s:
             spare_s -= gaps * outlook.idle_gap_s
             delay_s += gaps * max(outlook.gap_s - outlook.idle_gap_s, 0.0)
-        return delay_s - max(share * spare_s, self._rules.harmless_delay * timeout_s)
+        return delay_s - max(share * spare_s / self._caution, self._rules.harmless_delay * timeout_s)

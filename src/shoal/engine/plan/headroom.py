@@ -69,8 +69,8 @@ class Headroom:
         return self.most_chats - chats + self._ends * FRESH_S / REMEMBERED_S
 
     def gap_with_s(self, chats: int) -> float:
-        """On a full fleet."""
-        return self.gap_s * chats / max(self._mean_chats, self._rules.few_chats)
+        """If so many ran."""
+        return self.gap_s * max(chats / max(self._mean_chats, self._rules.few_chats), 1.0)
 
     def on_end(self) -> None:
         self._ends += 1

@@ -28,6 +28,7 @@ class Mean:
 class ReadingPace:
     def __init__(self) -> None:
         self._usual, self._latest = Mean(REMEMBERED_S), Mean(FRESH_S)
+        self._whole = Mean(FRESH_S)  # It counts all time with any work as busy.
         self._held_s = self._stood_s = 0.0  # Since it last moved: for memory or room, and for the fleet.
         self._pass_tokens = 0  # Of its last.
         self._has_moved = False  # Since the last review.
@@ -42,10 +43,14 @@ class ReadingPace:
         """Without those, and without any slow spell that has just begun or is over."""
         return min(self._usual.token_s, self._latest.token_s)
 
+    def flight_s(self, flying_tokens: int) -> float:
+        """What those take, by Little's law. It grows as they queue for devices, though none waits here."""
+        return flying_tokens * self._whole.token_s
+
     def on_fed(self, tokens: int) -> None:
         self._pass_tokens, self._has_moved = tokens, True
-        self._usual.add_tokens(tokens)
-        self._latest.add_tokens(tokens)
+        for mean in self._usual, self._latest, self._whole:
+            mean.add_tokens(tokens)
 
     def on_settled(self) -> None:
         self._has_moved = True
@@ -58,9 +63,11 @@ class ReadingPace:
         if self._has_moved:
             self._usual.add_time(1.0, self._stood_s + self._held_s)
             self._latest.add_time(1.0, self._stood_s)
+            self._whole.add_time(1.0, self._stood_s)
         if self._has_moved or not busy:
             self._usual.add_time(busy, elapsed_s)
             self._latest.add_time(busy, elapsed_s)
+            self._whole.add_time(math.ceil(busy), elapsed_s)
             self._held_s, self._stood_s, self._has_moved = 0.0, 0.0, False
         elif is_held:
             self._held_s = min(self._held_s + elapsed_s, REMEMBERED_S)

@@ -71,7 +71,7 @@ class Scheduler:
         # Many replies that all stand still are no sign that there is room again.
         decode_s = cadence.decode_s if replies > self._rules.few_chats else cadence.fresh_decode_s(now)
         checks = self.passes.checks
-        admission.deadlines.review(checks.tokens, elapsed_s)
+        admission.deadlines.review(checks.tokens, self.passes.work_tokens, elapsed_s)
         checks.review(self._chats, gauge.unit_s, cadence.decode_s, elapsed_s)
         decodes = DecodeTimes(decode_s, cadence.mean_burst, bundles.quickest_s, batch_s, checks.gap_s)
         admission.headroom.review(gauge, decodes, admission.running, admission.starting, elapsed_s)
