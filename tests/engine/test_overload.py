@@ -101,6 +101,14 @@ def test_replies_are_not_let_in_until_all_miss_their_deadlines():
     assert sum(reply.done for reply in replies) > 0.7 * sum(not reply.failure for reply in replies) > 15
 
 
+def test_nor_are_prompts_that_would_queue_at_devices_which_seem_to_have_room():
+    fleet = Fleet()
+    fleet.rows_a_turn, fleet.health["rows_per_s"] = 8, 5000.0
+    fleet.finish(ask(fleet, 60, max_tokens=5))
+    replies = offer(fleet, 25, 25, 3.0, lambda: ask(fleet, 60, 3.0, max_tokens=5))[-250:]
+    assert sum(reply.done for reply in replies) > 0.8 * sum(not reply.failure for reply in replies) > 30
+
+
 def test_a_guess_at_its_length_refuses_no_reply_while_the_others_end_in_time():
     fleet = Fleet()
     fleet.rows_a_turn = 4
