@@ -1,0 +1,74 @@
+# Admission judges by what users get
+
+## The problem
+
+Model-run testers overloaded small fleets in four ways. [A full fleet refused nobody](bugs/a-full-fleet-refused-nobody.md), [one read prompts and finished none](bugs/overload-wasted-all-work.md), and two went on refusing after [a slow spell](bugs/a-past-slow-spell-refused-for-ever.md) or [an outage](bugs/a-past-outage-refused-prompts.md).
+Each time admission trusted a stand-in for what users get: a pass's time, or the moment at which a prompt starts.
+
+All real runs below had five cores of a crowded machine. The others are in virtual time.
+
+## The gap between checked tokens
+
+The tests' stand-in fleet checks about 30 tokens a second, sums go first, and four chats come each second.
+
+| Option | Chats let in | Longest standstill |
+| --- | --- | --- |
+| Time each pass from its start to its check, over the tokens checked meanwhile, and take the median | 27 | 7.5 s |
+| The same, and a reply also stops while its oldest check is seconds late | 27 | 7.0 s |
+| The same without a reply's first tokens | 56 | 14.8 s |
+| **Replies' time over their checked tokens, in the last second or so** | 32 | 6.1 s |
+
+The first two took the wait for a reply's first check for a gap. So they refused replies of two tokens on an idle fleet whose checks were only late.
+The third mends that, but its samples come only once the queue of proofs has passed, which is when they are no longer needed. The fourth shows the load at once, and needs no state in a pass.
+It counts no time in which nothing is checked, so a fault is not taken for load.
+
+A reply now runs ahead only as far as checks get in 2 s or 60 units, and at least four passes. The gap of 0.5 s still overshoots to about 1 s in that test, since a chat that is let in stays.
+
+## Whether a chat can still end
+
+`benchmarks/engine/overload.py` puts the real engine before a real dispatcher with 84 emulated devices. Requests have 60 tokens of prompt and 20 of reply, and three times as long as one takes alone.
+A load is a multiple of the capacity that the dispatcher reports when idle. The table has the requests finished a second, over 40 s that begin one deadline into the overload. Each figure is one run.
+
+| Option | Load 1 | 2 | 4 | 10 |
+| --- | --- | --- | --- | --- |
+| Count the prompts ahead and in flight at the queue's pace, and the reply once deadlines are missed | 2.7 | 2.0 | 0.3 | 0.3 |
+| The same, whether or not the fleet counts as full | | | 0.2 | |
+| And take the time in flight from Little's law | | 2.8 | 1.9 | 1.2 |
+| **And book less with each miss** | 2.7 | 2.3 | 2.75 | 3.05 |
+
+The wrong guess was that prompts wait at the engine. Short ones may raise the fleet's load to 2, so they mostly wait at devices, for about 4 s here, while the engine's queue is empty and looks quick.
+Even the right mean leaves out the long tail, so the last option closes the loop on the misses themselves.
+
+The same fleet with other requests:
+
+| Prompt and reply | Load 0.7 | 1 | 2 | 4 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| 60 and 20: finished a second | 2.2 | 2.7 | 2.3 | 2.75 | 3.05 |
+| Share of failures that are 429s within a second | | | 0.68 | 1 | 1 |
+| 400 and 1: finished | 0.35 | 0.5 | 0.53 | 0.7 | 0.85 |
+| Quick 429s | | | 0.41 | 0.9 | 0.99 |
+| 5 and 60: finished | 2.0 | 3.1 | 1.3 | 0.8 | 0.8 |
+| Quick 429s | | | 0.66 | 1 | 1 |
+
+In none of these did a request fail that came 10 s after the overload, and no gap was ten times the median.
+
+**A reply's length counts only on evidence.** At first it counted on any full fleet. A black-box run on crowded cores then refused requests with `max_tokens` 64 and 15 s, as a token took 0.2 s.
+Most other chats were ending in time, and those replies might have been short, so the judge rightly called the errors untrue. Now a third of the chats must miss their deadlines first.
+
+## What that misses
+
+- **The first wave of long replies.** The evidence comes one deadline late. With 5 and 60 tokens at a load of 4, about 200 chats were let in, and nearly all missed 21 s. The rate was near 2.4 a second only from two deadlines on.
+  Their tokens are kept for a retry with the same id. To try: count a running reply as missed once its pace shows that it will be.
+- **Twice the capacity.** The rate is 0.4 to 0.75 of the best, and a third or more of the failures are slow. The misses there hover near the third that turns the margin on.
+- The sweep has run on one fleet, with one account and no drafts. A fleet of the family took over 100 s of wall time for one load.
+
+## The main job
+
+`benchmarks/engine/scheduler.py`, one run each. Its chats have no deadlines, so this shows the guard and the limit on running ahead, and not the refusals.
+
+| Scenario | Engine | Work a second | Median gap | First token, median and p99 | Long prompts' p99 |
+| --- | --- | --- | --- | --- | --- |
+| `real-chat-fifth.toml` | 0.4.0 | 13,609 | 0.257 s | 2.10 s, 2.58 s | 37.8 s |
+| | With the second option of the first table | 13,297 | 0.252 s | 2.10 s, 2.67 s | 39.1 s |
+| `real-chat-drafted-small.toml`, 60 s | 0.4.0 | 12,920 | 0.048 s | 1.50 s, 1.84 s | 18.1 s |
+| | With the last | 13,046 | 0.047 s | 1.49 s, 1.82 s | 18.7 s |
