@@ -2,7 +2,7 @@
 
     python -m benchmarks.engine.overload 1001 1002 --loads 1 2 4 10
 
-Only a scenario's model and devices are used. A load is a multiple of the capacity that the dispatcher reports.
+Only a scenario's model and devices are used. A load is a multiple of the capacity that is reported.
 Each request has a few times as long as one takes alone. A calm load follows the overload.
 """
 
