@@ -280,3 +280,9 @@ def test_sums_wait_for_room_in_order_and_nothing_piles_up_behind_them(monkeypatc
         for frame in behind:
             held.tell(frame)
         assert told == [answer, *behind]
+
+
+async def test_a_child_whose_dispatcher_died_before_briefing_it_ends_quietly(capfd):
+    orphan = child.Child(child.MODULE, "c/d0/carrier-0", b"", (), m.FromCarrier)
+    assert await asyncio.to_thread(orphan.process.wait) == 0 and not capfd.readouterr().err
+    orphan.kill()

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
+import msgspec
 import uvloop
 
 from shoal.config import secrets
@@ -35,7 +36,10 @@ def run_child(main: Callable[..., Awaitable[None]]) -> None:
 
     async def run() -> None:
         with socket.socket(fileno=sys.stdin.fileno()) as briefing:
-            settings, secret = handover.receive(briefing)
+            try:
+                settings, secret = handover.receive(briefing)
+            except msgspec.DecodeError:  # Its dispatcher died while starting it.
+                return
         secrets.keep(settings.secret_file, secret)
         start_logging(name, settings.log_level)
         if settings.pinned_cores:
