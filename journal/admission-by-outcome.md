@@ -72,3 +72,13 @@ Most other chats were ending in time, and those replies might have been short, s
 | | With the second option of the first table | 13,297 | 0.252 s | 2.10 s, 2.67 s | 39.1 s |
 | `real-chat-drafted-small.toml`, 60 s | 0.4.0 | 12,920 | 0.048 s | 1.50 s, 1.84 s | 18.1 s |
 | | With the last | 13,046 | 0.047 s | 1.49 s, 1.82 s | 18.7 s |
+
+With real processes, one coordinator ran an eighth of `real-chat-small.toml` for 50 s. No run refused anything. Other work on the machine moved the rate fourfold, so these settle nothing about speed.
+
+| Runs | Work a second in 0.4.0 | Now |
+| --- | --- | --- |
+| Early, on very crowded cores | 400 and 585 | |
+| Five minutes apart, with the emulator about 5 ms late in both | 1,554 | 1,231 |
+| At the same time, on the same cores | 582 | 618 |
+
+The second pair's loss of a fifth is untraced, and needs a quiet machine. If it is real, try `trunk_backlog_s` and `unchecked_s` first.

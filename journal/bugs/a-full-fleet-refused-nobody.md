@@ -8,6 +8,6 @@
 
 **Fix.** The guard also reads the gap between checked tokens, and replies run less far ahead while checks queue. [The decision](../admission-by-outcome.md) has the options.
 
-**Tests.** `test_chats_are_refused_when_checks_are_the_limit_and_no_reply_stands_still`. In the tester's case, 178 of 300 chats were now refused. The longest standstill was 4 s, and the rate held at about 200 tokens a second, on crowded cores.
+**Tests.** `test_chats_are_refused_when_checks_are_the_limit_and_no_reply_stands_still`. In the tester's case, 133 of 300 chats were now refused. The longest standstill was 4 s, and the rate no longer fell, on crowded cores.
 
 **Cost.** A reply whose oldest check is seconds late now waits for it after four passes, and not after 64 tokens.
