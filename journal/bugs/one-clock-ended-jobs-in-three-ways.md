@@ -29,4 +29,7 @@ Now one rule holds for jobs, files and sweeps: a date counts only if its clock w
 
 **What remains.** A lone coordinator without a synchronised clock no longer gives a job its whole deadline again after a reboot. It still ends it late by its time without power, and up to four minutes. [No rule can tell that time](../lone-clock.md) from a clock that is ahead.
 
+**A fault of the fix.** A model-run tester put a lone clock right that was ten days behind, and its finished jobs got 404. Their dates lay before the store's founding, so they looked like expired jobs that a restore had brought back. A job now names the store that took it, which is never such a restore.
+The same tester saw a front that had just started with a fast clock hide a file for a moment. Every call about a job or a file now waits for the others' time.
+
 **Tests.** `tests/front/jobs/test_one_wrong_clock.py`, and `tests/open/test_jobs.py` for what remains.

@@ -8,4 +8,6 @@
 
 **Cost.** A read of the store every few seconds for each account that has such an attempt for over a second. A chat whose tokens flow finishes, since the devices have seen its prompt.
 
+**A fault of the fix.** A model-run tester revoked the key before closing the account, and the work ran. The watcher had asked `Accounts.named`, which [now refuses a revoked key's work](a-revoked-keys-jobs-ran-later.md). It now reads `closed_only` whatever the key's state, and so does a started job that another front takes over.
+
 **Test.** `test_closing_an_account_ends_its_work_that_waits_at_an_open_fleets_engine`.

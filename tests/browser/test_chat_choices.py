@@ -56,6 +56,21 @@ async def test_no_other_chats_or_tabs_choice_opens_a_closed_chat(chatter, phone)
     assert chatter.fronts.asked == [CLOSED, OTHER, CLOSED, CLOSED]
 
 
+@pytest.mark.parametrize("shares_the_chat", [False, True])
+async def test_a_draft_keeps_its_closed_model(chatter, phone, shares_the_chat):
+    other = Chatter(chatter.fronts, await chatter.fronts.open(phone))
+    await chatter.page.select_option("#model", CLOSED)
+    await chatter.page.fill("#prompt", "secret")
+    if shares_the_chat:
+        await other.page.goto(f"{other.page.url}#{await chatter.page.evaluate('history.state')}")
+        await expect(other.page.locator("#prompt")).to_have_value("secret")
+    await other.say("public", OPEN)
+    await chatter.page.reload()
+    await expect(chatter.page.locator("#prompt")).to_have_value("secret")
+    await chatter.say("secret")
+    assert chatter.fronts.asked == [OPEN, CLOSED]
+
+
 async def test_a_chat_is_called_private_only_if_all_of_it_was(chatter):
     await chatter.fronts.say(chatter.page, "seen", error(400))
     await chatter.page.click("button[name=edit]")

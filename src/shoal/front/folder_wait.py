@@ -20,6 +20,7 @@ class Withheld(Unreadable):
 class FolderWait:
     def __init__(self, store: Store) -> None:
         self._store, self._looking = store, asyncio.Lock()
+        self.store_id = ""  # Of the identity that it last read.
         self._holds: Cache[bool] = Cache(guard.TRUSTED_S, is_strict=True)
 
     async def holds(self) -> bool:
@@ -36,4 +37,6 @@ class FolderWait:
 
     async def _read(self) -> bool:
         record = await self._store.peek(identity.KEY)
-        return (await awaited.read(self._store, identity.decode(record.value) if record else None)).withholds
+        found = identity.decode(record.value) if record else None
+        self.store_id = found.id if found else ""
+        return (await awaited.read(self._store, found)).withholds

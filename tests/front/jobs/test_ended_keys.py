@@ -7,6 +7,7 @@ import openai
 import pytest
 
 from shoal.cluster.endings import effects
+from shoal.front.engines.chat import Status
 from shoal.store.base import upsert
 from tests.front.accounts.test_keys import keys
 from tests.front.jobs.clients import ended, job, jsonl, line, once, results, submit
@@ -69,16 +70,28 @@ async def test_a_replaced_keys_stream_ends_while_its_job_waits_and_a_running_one
         await text_of(waiting)
 
 
-async def test_closing_an_account_ends_its_work_that_waits_at_an_open_fleets_engine(rig, client_of):  # noqa: F811
+@pytest.mark.parametrize("is_revoked", [False, True])
+async def test_closing_an_account_ends_its_work_that_waits_at_an_open_fleets_engine(
+    rig,
+    client_of,  # noqa: F811
+    is_revoked,
+):
     ada, bob = await client_of("create", "ada"), await client_of("create", "bob")
     rig.script(automatic=False)
     ids = (await ada.responses.create(**job())).id, (await submit(ada, jsonl([line("a")]))).id
     plain, others = (asyncio.create_task(rig.ask(chat(), **each.auth_headers)) for each in (ada, bob))
-    streams = [await rig.next_stream() for _ in range(4)]
+    streams, open_attempts = [await rig.next_stream() for _ in range(4)], rig.fronts[0]._replies.open
+    await until(
+        lambda: (
+            sum(bool(each.running and each.running[0].status > Status.QUEUED) for each in open_attempts) == 4
+        )
+    )
+    if is_revoked:  # What has started outlives that.
+        await keys(rig, "revoke", "ada")
     ada = await client_of("rotate", "ada", "--closed-only")
     await assert_fail(ada, *ids, "model_not_found")
     assert (await plain)[0] == 404
-    await until(lambda: len(rig.fronts[0]._replies.open) == 1)
+    await until(lambda: len(open_attempts) == 1)
     for stream in streams:
         stream.send()
     assert (await others)[0] == 200

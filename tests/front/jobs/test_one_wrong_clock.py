@@ -10,6 +10,8 @@ from shoal.cluster.state import Neighbour
 from shoal.front.accounts import use_records
 from shoal.front.jobs import requester
 from shoal.front.jobs.storage import SWEPT
+from shoal.store import identity
+from shoal.store.base import upsert
 from tests.front.jobs.clients import ended, job, jsonl, line, submit
 from tests.front.jobs.test_lone_clock import AN_HOUR, lone_clock, reboot, set_synchronised
 from tests.front.jobs.test_passing_states import NINE_DAYS_S
@@ -48,18 +50,34 @@ async def sweep_now(rig, front):
     await front._jobs.sweep(time.time())
 
 
-async def test_a_front_that_has_just_started_dates_by_the_others(rig, here, monkeypatch):
+def start_anew(rig, monkeypatch, ahead_s):
+    """The first front. Returns its clock, and the call that lets it hear the other."""
     monkeypatch.setattr(requester, "HEARING_S", 600)
-    rig.script(automatic=False)
     clock, hear = rig.fronts[0]._jobs.clock, rig.fronts[0]._jobs.clock.hear
     monkeypatch.setattr(clock, "hear", lambda *_: None)
     monkeypatch.setattr(clock, "tick", lambda *_: None)
     clock._others.clear()
     clock.is_sure.clear()
-    set_wrong(monkeypatch, rig.fronts[0], -NINE_DAYS_S)
+    set_wrong(monkeypatch, rig.fronts[0], ahead_s)
+    return clock, lambda: hear("c1/front-0", time.time())
+
+
+async def test_a_front_that_has_just_started_hides_no_file(rig, here, monkeypatch):
+    file = await here.files.create(**FILE)
+    clock, hear = start_anew(rig, monkeypatch, NINE_DAYS_S)
+    set_synchronised(monkeypatch, True)
+    fetched = asyncio.ensure_future(here.files.retrieve(file.id))
+    await until(lambda: fetched.done() or clock.is_sure._waiters)
+    hear()
+    assert await fetched == file
+
+
+async def test_a_front_that_has_just_started_dates_by_the_others(rig, here, monkeypatch):
+    rig.script(automatic=False)
+    clock, hear = start_anew(rig, monkeypatch, -NINE_DAYS_S)
     made = asyncio.gather(here.responses.create(**job()), here.files.create(**FILE))
     await until(lambda: made.done() or len(clock.is_sure._waiters) >= 2)
-    hear("c1/front-0", time.time())
+    hear()
     assert all(each.created_at > time.time() - 3600 for each in await made)
 
 
@@ -91,6 +109,8 @@ async def test_one_that_was_alone_and_behind_is_joined_by_another(rig, here, the
 
 
 async def test_a_result_from_a_lone_clock_that_was_behind_is_kept_for_its_days(rig, here, there, monkeypatch):
+    await upsert(rig.store, identity.KEY, lambda _: identity.encode(identity.successor("begun today")))
+    rig.fronts[1]._jobs.storage.folder_wait._holds.clear()
     await until(lambda: not rig.fronts[0]._jobs.clock.is_alone)
     with monkeypatch.context() as alone:
         await lone_clock(rig, alone)

@@ -177,6 +177,16 @@ class Accounts:
             raise ApiError(401, "invalid_api_key", "The account's API key has been revoked.")
         return account
 
+    async def is_closed_only(self, name: str) -> bool:
+        """Whatever has become of its keys, since what has started outlives them."""
+
+        async def look_up() -> Account | None:
+            record = await self._store.get(f"account/{name}")
+            return _read(record).account if record else None
+
+        account = await patiently(partial(self._by_key.get, look_up, (name, None)))
+        return bool(account and account.closed_only)
+
     async def create(self, account: Account) -> str:
         key = self._new_key(account.name)
         since = await self.endings.last_stamp()

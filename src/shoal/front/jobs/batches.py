@@ -99,6 +99,7 @@ class Batches:
                 deadline_at_s=now_s + deadline_s,
                 ends_s=now_s + runs_s,
                 version=self._runs.requester.serving(wish.version) if wish.version else "",
+                store_id=self._storage.folder_wait.store_id,
                 key_stamp=key_stamp_of(account),
                 due=self._runner.clock.uptime_in(runs_s),
                 home=self._router.home_for(request, wish),

@@ -128,6 +128,7 @@ class Job(Head, frozen=True, kw_only=True):
     ended_s: float | None = None  # A response of a release before 0.4 has none.
     home: Home = FIRST_HOME
     key_stamp: int = 0  # Of the key that it came with.
+    store_id: str = ""  # The identity of the store that took it.
 
     @property
     def weight(self) -> int:

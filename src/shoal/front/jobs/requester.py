@@ -105,6 +105,7 @@ class Requester:
         self.router = router
         self.account, self.admission, self.usage = accounts.named, admission, usage
         self._role, self._quotas, self._replies = role, quotas, replies
+        self._is_closed_only = accounts.is_closed_only
         self._spare: dict[Attempt, asyncio.Timeout] = {}
         self._recounts: set[Callable[[], None]] = set()
         self._lines = weakref.WeakValueDictionary[tuple[str, bool], asyncio.Lock]()  # With `goes_first`.
@@ -138,7 +139,7 @@ class Requester:
         return bool(line and line.locked())
 
     async def set_clock(self, clock: Clock) -> None:
-        """Before anything is dated. A front that has just started may not have heard the others yet."""
+        """Before a date is given or judged. A front that has just started may not have heard the others yet."""
         if not self._role.map or len(self._role.map.coordinators) > 1 or self.admission.fleets.are_several:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HEARING_S):
@@ -212,7 +213,9 @@ class Requester:
             if error.status != 401 or not has_started:
                 raise
             # As a running chat does, it outlives its key.
-            account = Account(job.account, closed_only=job.home.is_closed)
+            account = Account(
+                job.account, closed_only=job.home.is_closed or await self._is_closed_only(job.account)
+            )
         attempt = _attempt_of(job, account, progress.trace)
         attempt.is_under_way = has_started
         return await self._run(attempt, job, progress)

@@ -112,8 +112,7 @@ class Jobs:
         if handler in (self._files.create, self._batches.create) and not self._router.is_forwarded(request):
             self._requester.count_request(account)
         await self.storage.folder_wait.check_over()
-        if handler in (self._files.create, self._batches.create):
-            await self._requester.set_clock(self.clock)
+        await self._requester.set_clock(self.clock)
         job = await self._job_for(handler, request, account) if self._router.may_forward(request) else None
         keepers = await self.runner.keepers_of(job) if job and job.is_open else []
         far = await self._router.pass_on(request, keepers)

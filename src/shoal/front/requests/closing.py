@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Collection
 
 from shoal.front import errors
-from shoal.front.accounts.keys import ANONYMOUS, Account, Accounts, key_stamp_of
+from shoal.front.accounts.keys import ANONYMOUS, Accounts
 from shoal.front.requests.attempt import Attempt
 
 LOOK_S = 1.0
@@ -26,9 +26,9 @@ def _waiting(attempts: Collection[Attempt]) -> set[Attempt]:
 async def watch_forever(attempts: Collection[Attempt], accounts: Accounts) -> None:
     """`attempts` are a front's open ones. Those that wait for less than a round cost the store no read."""
 
-    async def end_if_closed(account: Account, its_own: list[Attempt]) -> None:
+    async def end_if_closed(account: str, its_own: list[Attempt]) -> None:
         with contextlib.suppress(errors.ApiError):
-            if (await accounts.named(account.name, key_stamp_of(account))).closed_only:
+            if await accounts.is_closed_only(account):
                 for chat in [chat for attempt in its_own for chat in attempt.running]:
                     chat.fail(errors.model_not_found(_CLOSED))
 
@@ -37,7 +37,7 @@ async def watch_forever(attempts: Collection[Attempt], accounts: Accounts) -> No
         waiting, by_account = _waiting(attempts), defaultdict(list)
         for attempt in waiting:
             if id(attempt) in before:
-                by_account[attempt.account].append(attempt)
+                by_account[attempt.account.name].append(attempt)
         await asyncio.gather(*(end_if_closed(*each) for each in by_account.items()))
         return set(map(id, waiting))
 

@@ -4,6 +4,7 @@
 import { recall, remember } from "../join/settings.js";
 
 const ownName = (chat) => `draft.${chat}`;
+const closedName = (chat) => `closed-draft.${chat}`;
 
 /** Null if nothing was typed here since the last message, and "" if it was erased. */
 export const ownDraft = (chat) => recall(ownName(chat), "sessionStorage");
@@ -12,7 +13,16 @@ export const draftOf = (chat) => ownDraft(chat) ?? sharedDraft(chat);
 
 export function keepDraft(chat, text) {
   remember("drafts", { ...recall("drafts"), [chat]: text || undefined });
+  if (!text) keepClosedModel(chat, null);
   remember(ownName(chat), text, "sessionStorage");
+}
+
+/** The closed model under which that chat's draft was typed. It is false in a tab whose user has chosen an open one. */
+export const closedModelOf = (chat) => recall(closedName(chat), "sessionStorage") ?? recall("closed-drafts")?.[chat];
+
+export function keepClosedModel(chat, model) {
+  remember("closed-drafts", { ...recall("closed-drafts"), [chat]: model || undefined });
+  remember(closedName(chat), model, "sessionStorage");
 }
 
 /** Another text, from another tab, stays. */

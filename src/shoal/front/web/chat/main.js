@@ -6,7 +6,7 @@ import { byId, OWN_URL, sleep } from "../page.js";
 import { learnFronts } from "./cluster.js";
 import { draftOf, dropDraft, keepDraft, ownDraft, sharedDraft, unsentChat } from "./drafts.js";
 import * as history from "./history.js";
-import { learnModels, modelToAsk, showModel } from "./models.js";
+import { holdDraft, learnModels, modelToAsk, showModel } from "./models.js";
 import { collect, follow, sendDiscards } from "./replies.js";
 import * as view from "./view.js";
 
@@ -96,6 +96,7 @@ function showPrompt(text) {
 function setPrompt(text) {
   showPrompt(text);
   keepDraft(chat, text);
+  if (text) holdDraft(chat);
 }
 
 /** A copy of another tab's draft follows it. What was typed here stays, unless that tab has sent it. */

@@ -3,6 +3,7 @@
 import { recall, remember } from "../join/settings.js";
 import { byId, element } from "../page.js";
 import { ask } from "./cluster.js";
+import { closedModelOf, draftOf, keepClosedModel } from "./drafts.js";
 import * as history from "./history.js";
 
 const menu = byId("model");
@@ -16,7 +17,7 @@ const isDropped = (model) => Boolean(model && listed().length && !listed().inclu
 /** Nothing where the cluster has one model. `stored` is the chat's record, and `last` its last turn, if it has those. */
 function modelOf(id, stored, last) {
   if (!stored && !ofUnsent.has(id)) ofUnsent.set(id, recall("model"));
-  const chosen = stored ? (stored.model ?? last?.model) : ofUnsent.get(id);
+  const chosen = (draftOf(id) && closedModelOf(id)) || (stored ? (stored.model ?? last?.model) : ofUnsent.get(id));
   if (chosen || listed().length < 2) return chosen ?? undefined;
   return listed().find((name) => name === last?.writtenBy?.split("/").at(-1) || name === last?.writtenBy) ?? listed()[0];
 }
@@ -44,6 +45,11 @@ export function showModel(id = shown.id, stored = shown.stored, turns = shown.tu
   byId("privacy").textContent = history.isClosed(model) ? ifClosed : warning;
 }
 
+/** What is typed under a closed model stays with it, whatever a reload or another tab does. */
+export function holdDraft(id) {
+  if (id === shown.id) keepClosedModel(id, history.isClosed(menu.value) && menu.value);
+}
+
 export function learnModels() {
   ask("/v1/models").then(({ data }) => {
     const names = data.map((each) => each.id);
@@ -55,5 +61,6 @@ export function learnModels() {
 menu.addEventListener("change", () => {
   if (!shown.stored) remember("model", menu.value); // New chats begin with it.
   ofUnsent.set(shown.id, menu.value);
+  if (draftOf(shown.id)) holdDraft(shown.id);
   history.setModel(shown.id, menu.value);
 });
