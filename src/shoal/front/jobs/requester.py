@@ -139,7 +139,7 @@ class Requester:
         return bool(line and line.locked())
 
     async def set_clock(self, clock: Clock) -> None:
-        """Before a date is given or judged. A front that has just started may not have heard the others yet."""
+        """Before a date is given or judged. A new front may not have heard the others yet."""
         if not self._role.map or len(self._role.map.coordinators) > 1 or self.admission.fleets.are_several:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HEARING_S):
