@@ -277,6 +277,17 @@ def test_a_key_is_honoured_and_an_earlier_id_is_still_known_by_its_body(kind, bo
     assert then.with_defaults(defaults).content() == parse(before, kind).with_defaults(defaults).content()
 
 
+def test_a_block_with_a_role_is_no_turn_for_an_earlier_id():
+    def body(**more):
+        call = {"type": "tool_use", "id": "a", "name": "f", "input": {}}
+        result = {"type": "tool_result", "tool_use_id": "a", "content": "done", **more}
+        turns = [USER, {"role": "assistant", "content": [call]}, {"role": "user", "content": [result]}]
+        return {"messages": turns, "max_tokens": 5}
+
+    then = parse_as_before(json.dumps(body(role="tool")).encode(), "message", 9)
+    assert then.content() == parse(body(), "message").content()
+
+
 @pytest.mark.parametrize(("kind", "module", "body"), WALKS)
 def test_what_is_refused_now_is_read_as_before_for_an_earlier_id(kind, module, body):
     name = next(name for name in ("messages", "input", "prompt") if name in body)

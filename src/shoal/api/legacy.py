@@ -73,7 +73,8 @@ def as_answered(request: Request, revision: int) -> Request:
 
 def _heeded_before_10(given: Json, kind: Kind) -> Json:
     """Whatever has the wrong type stays, to be refused."""
-    body = given | {name: _parts(given[name]) for name in given.keys() & {"messages", "input", "system"}}
+    names = given.keys() & {"messages", "input", "system"}
+    body = given | {name: _parts(given[name], are_turns=name == "messages") for name in names}
     body.pop("prompt_cache_options", None)
     choice, tools = body.get("tool_choice"), body.get("tools")
     if kind == "message":
@@ -91,9 +92,9 @@ def _heeded_before_10(given: Json, kind: Kind) -> Json:
     return body
 
 
-def _parts(parts: Any) -> Any:
+def _parts(parts: Any, are_turns: bool = False) -> Any:
     def read(sent: Json) -> Json:
-        own = None if "role" in sent and "content" in sent else _KEYS_BEFORE_10.get(str(sent.get("type")))
+        own = None if are_turns else _KEYS_BEFORE_10.get(str(sent.get("type")))
         part: Json = _only(sent, {"type", *own} if own else sent.keys() - {"status"})
         return part | {key: _parts(part[key]) for key in part.keys() & {"content", "output", "summary"}}
 
