@@ -7,6 +7,6 @@
 **Fix.** The model is in the chat's record, and is read in the transaction that adds a turn. A chat of an earlier release goes by its last turn. The record also notes if any of it was ever sent to a model that is not closed, since an edit or a retry removes the turn that would tell.
 Each reply shows the name that the cluster gave with it. The page sends nothing to a model that is no longer listed, since a cluster of one fleet answers any name.
 
-**A fault of the fix.** A model-run tester typed under a closed model, and then chose an open one in another tab, or reloaded. The draft was stored, and its model was not. A draft now keeps its closed model, until its own tab's menu is changed.
+**A fault of the fix.** A model-run tester typed under a closed model, and then chose an open one in another tab, or reloaded. The draft was stored, and its model was not. A draft now keeps its closed model, until its own tab's menu is changed. A tab that had long been open also had a stale list, so the page now asks for the list before a message's first send.
 
 **Tests.** `tests/browser/test_chat_choices.py`.

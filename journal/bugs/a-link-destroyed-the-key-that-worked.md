@@ -6,8 +6,10 @@
 
 **Fix.** Both keep every link's key, and try the newest first. One that a dispatcher turns away for its key gives way to the next at once. Only proofs of a key are sent, so another cluster's does no harm.
 
+At first the chat page still tried only the newest, as a model-run tester showed.
+
 **Options that lost.** Writing the key after the folder's lock mends only the refused command. Keeping it only once it was welcomed fails a service that is installed while its cluster is away, and an open fleet welcomes any key.
 
 **Cost.** While the newest key is a bad one, each start is turned away once. A key still stands in the command line of a worker that is started with a link.
 
-**Tests.** `test_no_other_link_takes_a_working_key_away` and `test_no_old_link_shuts_a_lending_tab_out`.
+**Tests.** `test_no_other_link_takes_a_working_key_away` and `test_no_old_link_shuts_a_tab_out`.

@@ -4,7 +4,9 @@
 
 **Cause.** The key was found by a URL, and the request for that URL then followed the proxy. Only a proxy off loopback was known to have another loopback.
 
-**Fix.** A process that is given a key on this machine adds loopback and that host to its own `no_proxy`. That is in `local_key.ask_for`, so it holds for `shoal chat`, publishing and workers. A worker asks before its first request.
+**Fix.** For as long as a process finds a key on this machine, it reaches loopback and that host without a proxy. That is in `local_key.ask_for`, so it holds for `shoal chat`, publishing and workers. Each asks before its first request.
+
+**Faults of the first fix,** found by a model-run tester. It changed `no_proxy` for good, so a worker that lent through a local proxy never returned there once its owner had run `shoal up`. And a publish asked only after its first status.
 
 **The option that lost** was never to send a loopback URL through any proxy, as browsers do. It is simpler, but a proxy is a documented way to reach a cluster on another machine's loopback.
 

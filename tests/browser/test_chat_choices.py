@@ -95,6 +95,15 @@ async def test_each_reply_names_its_model_and_no_other_stands_in_for_a_dropped_o
     assert chatter.fronts.asked == [OTHER, OPEN]
 
 
+async def test_nor_does_one_in_a_tab_that_has_long_been_open(chatter):
+    await chatter.say("first", OTHER, written_by=OTHER)
+    await chatter.page.evaluate("() => { Storage.prototype.setItem = () => {}; }")  # Its list stays as it is.
+    chatter.fronts.models = [OPEN]
+    await chatter.fronts.say(chatter.page, "second", reply(text("hi")))
+    await ends_with(chatter.page, f"no longer serves {OTHER}")
+    assert chatter.fronts.asked == [OTHER]
+
+
 @pytest.mark.parametrize(("key", "after"), [("k1", ""), ("shoal_mary-jane.k_1", ")."), ("k1", "%22")])
 async def test_a_links_key_is_taken_once_and_can_be_removed(fronts, phone, key, after):  # noqa: F811
     fronts.key, page = key, await phone.new_page()

@@ -63,7 +63,7 @@ async def test_a_links_key_replaces_only_one_that_the_cluster_refuses(up, phone)
     assert await page.evaluate(has_key, cluster.key)
 
 
-async def test_no_old_link_shuts_a_lending_tab_out(up, phone):
+async def test_no_old_link_shuts_a_tab_out(up, phone):
     cluster = up("--workers", 0, private=True)
     lender = await phone.new_page()
     for key in cluster.key, "from_before_a_rotation":
@@ -72,3 +72,6 @@ async def test_no_old_link_shuts_a_lending_tab_out(up, phone):
     await lender.click("text=Lend this device")
     await lender.click("#start")
     await shows(lender, "main", re.compile(r"Serving \d+ slice"))
+    page = await phone.new_page()
+    await page.goto(f"{cluster.url}/chat")
+    await page.wait_for_function("key => localStorage['shoal.key'] === JSON.stringify(key)", arg=cluster.key)

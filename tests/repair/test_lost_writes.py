@@ -106,6 +106,15 @@ def test_what_follows_a_gap_in_the_wal_is_kept(lone):
     assert kept_of(lone, confirmed) >= set(list(confirmed)[:20] + list(confirmed)[23:])
 
 
+@pytest.mark.parametrize("sector", [bytes(512), random.Random(0).randbytes(512)], ids=["zeros", "noise"])
+def test_so_is_what_follows_a_bad_first_sector(lone, sector):
+    confirmed = crash(lone, random.Random(0), 20, 40)
+    with wal_of(lone).open("r+b") as wal:
+        wal.write(sector)
+    lone.repair("--yes")
+    assert kept_of(lone, confirmed) >= set(list(confirmed)[:20] + list(confirmed)[23:])
+
+
 def test_a_sound_wal_is_kept_when_the_file_has_lost_its_tail(lone):
     confirmed = crash(lone, random.Random(0), 1500, 10)
     with lone.file.open("r+b") as file:

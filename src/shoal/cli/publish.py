@@ -15,6 +15,7 @@ from shoal.market.forecast import forecast
 from shoal.model.format import Manifest, Model
 from shoal.origin.publishing import Status, publish
 from shoal.system.proxies import proxy_for
+from shoal.wire import local_key
 
 LINE_EVERY_S = 10.0  # Where there is no terminal for a bar.
 
@@ -56,6 +57,7 @@ def command(
     """
     check_one_login(url, admin_key)
     manifest = Model.open(folder, with_slices=False).manifest
+    asyncio.run(local_key.ask_for(local_key.by_address(url)))  # So no proxy stands before the owner's own.
     statuses: list[Status] = []
     asyncio.run(publish(folder, url, ca=ca, dry_run=True, on_status=statuses.append, proxy_for=proxy_for))
     status = statuses[-1]

@@ -77,13 +77,21 @@ class Relay:
             return await proxy_to_stranger(request, SliceStore(store_url), self._role.bans)
 
     def _next_fleet(self, name: str, asked: list[str]) -> str | None:
-        """A device may need another fleet's slice to claim its work there. Each fleet is asked in turn."""
-        asked = [*asked, self._role.settings.fleet]
-        for fleet in self._role.fleets:
-            heard = [each for each in fleet.entrances if each.coordinator in self._role.neighbours]
-            if heard and fleet.name not in asked:
-                return f"{random.choice(heard).url}/slices/{name}?{urlencode({'asked': asked}, doseq=True)}"
-        return None
+        """A device may need another fleet's slice to claim its work there.
+
+        The order is random, so that a fleet which the device can't reach ends only some of its searches.
+        """
+        asked = sorted({*asked, self._role.settings.fleet})
+        ways = [
+            (fleet.name, each.url)
+            for fleet in self._role.fleets
+            for each in fleet.entrances
+            if fleet.name not in asked and each.coordinator in self._role.neighbours
+        ]
+        if not ways:
+            return None
+        fleet_name, url = random.choice(ways)
+        return f"{url}/slices/{name}?{urlencode({'asked': [*asked, fleet_name]}, doseq=True)}"
 
     def _read_slices(self, version: str) -> set[str]:
         return set(self._role.library.model(version).manifest.slices_by_hash())

@@ -45,13 +45,14 @@ class Wal:
         """Each checksum goes on from the one before, as that is stored or as it should be."""
         header = self._file.read(_HEADER_BYTES).ljust(_HEADER_BYTES)
         stored: Checksum = struct.unpack(">II", header[24:])
-        order = next((each for each in "<>" if _checksum(header[:24], (0, 0), each) == stored), "=")
+        order = next((each for each in "<>" if _checksum(header[:24], (0, 0), each) == stored != (0, 0)), "=")
         before = {stored, _checksum(header[:24], (0, 0), order)}
-        own_salt = header[16:24] if len(before) == 1 else None  # Older frames have another.
+        own_salt = header[16:24] if order != "=" else None  # Older frames have another.
         while len(data := self._file.read(_FRAME_BYTES)) == _FRAME_BYTES:
             page, pages, salt, low, high = _FRAME.unpack_from(data)
-            own_salt = own_salt or salt
             sums = {_checksum(data[:8] + data[_FRAME.size :], each, order) for each in before}
+            if not own_salt and page and (low, high) in sums:  # The header is damaged. Zeros pass any sum.
+                own_salt = salt
             is_sound = salt == own_salt and (low, high) in sums
             if salt == own_salt and not is_sound:
                 page, pages = _mended_place(data, before, order) or (page, pages)

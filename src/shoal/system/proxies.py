@@ -7,6 +7,8 @@ import re
 from urllib.parse import quote, unquote_to_bytes, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
+_own: set[str] = set()
+
 
 def proxy_for(url: str) -> str | None:
     """By `http_proxy`, `https_proxy` and `no_proxy`, or the system's settings.
@@ -18,6 +20,7 @@ def proxy_for(url: str) -> str | None:
     proxy = getproxies().get(target.scheme.replace("ws", "http"))
     if (
         not proxy
+        or _is_own(url)
         or proxy_bypass(target.netloc.rpartition("@")[2])
         or _is_in_exempt_network(target.hostname or "")
     ):
@@ -31,11 +34,13 @@ def proxy_for(url: str) -> str | None:
     return proxy
 
 
-def exempt_loopback(url: str) -> None:
-    """For a process that knows `url` to be this machine's. A proxy on loopback may lead to another's."""
-    if getproxies().get(urlsplit(url).scheme) and not proxy_bypass(urlsplit(url).netloc):
-        exempt = getproxies().get("no"), urlsplit(url).hostname, "localhost,127.0.0.0/8,::1"
-        os.environ["no_proxy"] = ",".join(filter(None, exempt))
+def note_own(url: str, is_own: bool) -> None:
+    """Whether this user's cluster runs at `url` here. A proxy on loopback may lead to another machine."""
+    (_own.add if is_own and getproxies().get(urlsplit(url).scheme) else _own.discard)(url)
+
+
+def _is_own(url: str) -> bool:
+    return any(is_on_loopback(url) or urlsplit(each).hostname == urlsplit(url).hostname for each in _own)
 
 
 def _is_in_exempt_network(host: str) -> bool:

@@ -15,7 +15,7 @@ import struct
 import sys
 from collections.abc import AsyncIterator
 
-from shoal.system.proxies import exempt_loopback
+from shoal.system.proxies import note_own
 
 TIMEOUT_S = 5.0
 INVITATION = "/join"  # After a closed coordinator's URL.
@@ -43,17 +43,17 @@ async def offering(key: str, url: str) -> AsyncIterator[None]:
 async def ask_for(url: str) -> str | None:
     """None unless a coordinator of this user's runs at that URL on this machine, and offers a key.
 
-    From then on, no proxy carries this process's requests there.
+    For as long as it is found, no proxy carries this process's requests there.
     """
+    key = None
     if sys.platform == "linux":  # No other system runs coordinators.
         with contextlib.suppress(OSError, UnicodeError):
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await _connect(_socket_name(url))
                 with contextlib.closing(writer):
-                    if key := (await reader.readline()).decode():
-                        exempt_loopback(url)
-                        return key
-    return None
+                    key = (await reader.readline()).decode() or None
+    note_own(url, bool(key))
+    return key
 
 
 def by_address(url: str) -> str:

@@ -91,6 +91,7 @@ async function abandon({ turns, discards }, turn) {
 }
 
 export const inputOf = async (turn) => readInput(await reading("turns"), turn);
+export const wasSent = async (turn) => Boolean((await current(await reading("turns"), turn))?.sentWith?.length);
 export const allChats = async () => (await resultOf((await reading("chats")).getAll())).sort((a, b) => b.at - a.at);
 export const turnsOf = async (chat) => resultOf((await reading("turns")).getAll(within(chat)));
 export const openTurns = async () => resultOf((await reading("turns")).index("state").getAll("open"));

@@ -163,14 +163,19 @@ function reconnect() {
 
 /** Anybody can make a link, so its key never takes the place of one that works. Each opening of a link counts once. */
 async function useLinkedKey() {
-  const [[linked], own] = [linkedKeys(), recall("key")];
-  if (!linked || recall("is-link-spent")) return false;
+  const own = recall("key");
+  if (!linkedKeys().length || recall("is-link-spent")) return false;
   const statusOf = async (key) =>
     (await fetch(`${OWN_URL}/v1/files/none`, { headers: { Authorization: `Bearer ${key}` } }).catch(() => null))?.status;
   const ownStatus = own ? await statusOf(own) : 401;
   if (!(ownStatus < 500)) return false; // The next visit asks again.
   remember("is-link-spent", true);
-  if (ownStatus !== 401 || (own && (await statusOf(linked)) === 401)) return false;
+  if (ownStatus !== 401) return false;
+  // An older link's key stands in for a link's alone, and not for a member's own that was revoked.
+  const candidates = !own || linkedKeys().includes(own) ? linkedKeys() : linkedKeys().slice(0, 1);
+  const statuses = own || candidates.length > 1 ? await Promise.all(candidates.map(statusOf)) : [];
+  const linked = candidates.find((_, at) => statuses[at] !== 401) ?? (own ? null : candidates[0]);
+  if (!linked) return false;
   remember("key", linked);
   byId("key-dialog").close();
   return true;

@@ -50,9 +50,17 @@ async function create(requestId, request) {
   return (await ask("/v1/responses", { method: "POST", headers: { "Idempotency-Key": requestId }, body })).id;
 }
 
+/** The page's list may be days old, and a cluster with one fleet lets its model answer to any name. */
+async function checkListed(model) {
+  const { data } = await ask("/v1/models");
+  if (!data.length || data.some(({ id }) => id === model)) return;
+  throw new Refusal({ message: `The cluster no longer serves ${model}.`, status: 404, code: "model_not_found", param: "model" });
+}
+
 /** Whether the reply is still wanted. Stop does not abort this, since its answer names the job that must be stopped. */
 async function submit(turn) {
   const input = await history.inputOf(turn);
+  if (turn.model && !(await history.wasSent(turn))) await checkListed(turn.model);
   const usedEnd = (turn.keyEnd = keyEnd());
   if (!(await history.noteSending(turn))) return false;
   try {
