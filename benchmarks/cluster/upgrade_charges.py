@@ -191,12 +191,12 @@ class Payers(Story):
             # The new release owes all that the old one had neither finished nor called paid.
             wrong += charged[name] != old + cost.price or (cost.tokens > 0 and claimed + cost.price < price)
             left = _left_of(name, before)
-            wrong += left == "a checkpoint" and cost.tokens > 0 and cost.prompt != PAID_PROMPT
-            wrong += left == "an answer" and cost.price > 0
+            wrong += left != "no bound id" and cost.price > 0
+            wrong += name.startswith(("job", "batch")) and charged[name] > price
             if charged[name] != price:
                 print(f"{name}, {when}: {charged[name] - price:+} of {price}; 0.3.1 counted {old}", end=" ")
                 print(f"and called {claimed} paid, with {left}; since then {cost.price}")
-        print(dict(Counter(when for when, *_ in self._bills.values())), f"{wrong} lost by the new release")
+        print(dict(Counter(when for when, *_ in self._bills.values())), f"{wrong} miscounted since")
         assert not wrong
 
 

@@ -43,6 +43,6 @@ The stop cancelled 14 attempts. All 14 were binding their ids, had their whole r
 0.3.1 offers a chat to an engine before it binds the id, but begins its checkpoints only afterwards. A stop cancels jobs at once, without waiting for `drain_s`, and the write of the id still lands.
 The first run's records are gone, but it showed the same signs.
 
-0.4 can't tell such a job from one that was still queued, and so [can't know what it paid](../admitted.md#no-fix-is-possible). Its own attempts are safe here: one that is cancelled while it binds charges the page that its retry will use.
+0.4 can't tell such a job from one that was still queued, and so can't know what it paid. 0.4.1 [counts both as paid](an-upgrade-charged-open-requests-twice.md). Its own attempts are safe here: one that is cancelled while it binds charges the page that its retry will use.
 
 One try showed nothing: freezing MongoDB from 0.8 s before the stop, to hold up the binding, left all 112 jobs charged rightly.

@@ -125,8 +125,8 @@ async def test_an_earlier_releases_checkpoint_without_a_digest_is_passed_over(st
     assert await find(front, b"key") is None
 
 
-@pytest.mark.parametrize(("is_sealed", "more", "paid"), [(False, [], 3), (True, [], 3), (True, [7], 7)])
-async def test_an_earlier_releases_checkpoint_says_what_that_has_charged(store, is_sealed, more, paid):
+@pytest.mark.parametrize(("is_sealed", "more"), [(False, []), (True, []), (True, [7])])
+async def test_an_earlier_releases_checkpoint_leaves_nothing_to_pay(store, is_sealed, more):
     """Of 0.1, of 0.2 to 0.3.0, and of 0.3.1."""
     old = [[0, 1, 2], b"digest", "engine", "mirror", *more]
     stored = SEAL.close(msgspec.msgpack.encode(old), b"key") if is_sealed else old
@@ -134,7 +134,7 @@ async def test_an_earlier_releases_checkpoint_says_what_that_has_charged(store, 
     await store.put_if_absent(checkpoints.PREFIX + "old", msgspec.msgpack.encode(record))
     found = await find(Checkpoints(store, "c0"), b"key")
     assert replace(found, cost=Cost()) == replace(progress(3), cost=Cost())
-    assert (found.cost | Cost(Prompt(1, 0, 100), 10)).price == 10 - paid
+    assert (found.cost | Cost(Prompt(1, 0, 100), 10)).price == 0
 
 
 async def test_a_reply_that_an_earlier_release_began_does_not_say_that_nothing_was_cached(rig: Rig):

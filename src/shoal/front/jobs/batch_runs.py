@@ -291,6 +291,8 @@ class _Run:
                 data = b"".join(unsaved[index] for index in indexes)
                 content = await persistently(partial(self._storage.put_parts, self._batch.name, data))
                 tokens = sum(self._meters[index].price for index in indexes if index in self._meters)
+                if self._batch.due is None:  # 0.3.0 accepted it, and charged lines before it stored them.
+                    tokens = 0
                 day = await persistently(self._runs.requester.usage.read_day)
                 add = partial(
                     BatchJob.with_results,
