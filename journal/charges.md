@@ -83,4 +83,4 @@ An account with one short request a round so takes two writes where it took one,
 - A limit may hold the same tokens twice for up to about 10 s, or 30 s if two attempts stream at once, or for as long as the store is away.
 - A request that gets 503 because its id could not be bound counts against its limit only.
 - For a request that is never answered, the fronts' clocks judge which start was the earliest.
-- A page holds about 300,000 requests, which is 5,000 a second from one account (derived). Beyond that they are not charged, and the front logs an error.
+- A page holds about 300,000 requests, which is 5,000 a second from one account (derived). Beyond that they were not charged, until [full pages passed requests on](bugs/use-beyond-a-full-page-was-free.md).

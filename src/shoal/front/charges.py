@@ -16,6 +16,7 @@ from typing import NamedTuple, Protocol
 import msgspec
 
 RETRIED_FOR_MINUTES = 1440  # As long as answers are kept. A later attempt computes its reply again, and pays.
+FULL_BYTES = 6 << 20  # Of a page's charges. The rest of its record is for those to grow in.
 ADVANCE_EVERY = 16  # A running reply counts against its account's limit in steps of so many tokens.
 
 
@@ -81,12 +82,31 @@ _NOTHING = Cost()
 
 
 class Page(msgspec.Struct):
-    """An account's requests of one minute."""
+    """An account's requests of one minute, and those for which the page before was full."""
 
     changes: int = 0
     tokens: int = 0
     requests: dict[int, int] = {}  # By reading.
     charges: dict[bytes, msgspec.Raw] = {}  # Each a `Charge`, by request.
+    is_full: bool = False  # For good, so that all attempts at a request meet on the same page.
+
+    def passes_on(self, request: bytes) -> bool:
+        """To the next minute's page."""
+        return self.is_full and bool(request) and request not in self.charges
+
+    def merge_all(self, readings: Iterable[Reading]) -> dict[int, Charge]:
+        """By reading, without those that it passes on."""
+        size_bytes, charges = sum(len(name) + len(raw) for name, raw in self.charges.items()), {}
+        for each in readings:
+            self.is_full |= size_bytes >= FULL_BYTES
+            if not self.passes_on(request := each.request):
+                size_bytes -= self._size_bytes(request)
+                charges[each.id] = self.merge(each)
+                size_bytes += self._size_bytes(request)
+        return charges
+
+    def _size_bytes(self, request: bytes) -> int:
+        return len(request) + len(self.charges[request]) if request in self.charges else 0
 
     def charge_of(self, request: bytes) -> Charge:
         raw = self.charges.get(request)

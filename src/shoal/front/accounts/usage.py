@@ -104,9 +104,14 @@ class Usage:
         """By choice, for a retry. If it finds them cached, that must not take their price back."""
         if account == ANONYMOUS.name:
             return {}
-        place = account, minute
-        page = await self._pages.get(lambda: use_records.read_page(self._store, *place), place)
-        return {index: Cost(cost.prompt) for index, cost in page.charge_of(_name(request)).costs.items()}
+        while (page := await self._page(account, minute)).passes_on(name := _name(request)):
+            minute += 1
+        return {index: Cost(cost.prompt) for index, cost in page.charge_of(name).costs.items()}
+
+    async def _page(self, account: str, minute: int) -> Page:
+        return await self._pages.get(
+            lambda: use_records.read_page(self._store, account, minute), (account, minute)
+        )
 
     def follow(self, meter: Meter, minute: int, request: str, has_record: bool = False) -> None:
         if has_record and meter.reading.account != ANONYMOUS.name:
@@ -218,11 +223,12 @@ class Usage:
     ) -> dict[Meter, Charge]:
         try:
             own = [meter.reading for meter in meters]
-            pages[minute], charges = await use_records.merge(self._store, account, minute, own, self._fresh)
-        except BadInput as error:  # The page is full.
+            merged, charges = await use_records.merge(self._store, account, minute, own, self._fresh)
+        except BadInput as error:  # Its charges have outgrown the page.
             log.error("the account %r is not charged for some requests: %s", account, error)
-            charges = [Charge() for _ in meters]
-        return dict(zip(meters, charges, strict=True))
+            return {meter: Charge() for meter in meters}
+        pages |= merged
+        return {meter: charges[meter.reading.id] for meter in meters}
 
     def _settle(self, meter: Meter, charge: Charge | None) -> None:
         if charge is None:

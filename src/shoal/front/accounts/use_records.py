@@ -77,32 +77,45 @@ async def _is_still_bound(store: Store, reading: Reading) -> bool:
 
 async def merge(
     store: Store, account: str, minute: int, own: list[Reading], fresh: Container[int] = ()
-) -> tuple[Page, list[Charge]]:
+) -> tuple[dict[int, Page], dict[int, Charge]]:
+    """Returns the pages by minute, and the charges by reading."""
+    pages: dict[int, Page] = {}
+    charges: dict[int, Charge] = {}
+    while own:
+        pages[minute], merged = await _merge_page(store, _page_key(account, minute), own, fresh)
+        charges |= merged
+        own, minute = [each for each in own if each.id not in merged], minute + 1
+    return pages, charges
+
+
+async def _merge_page(
+    store: Store, key: str, own: list[Reading], fresh: Container[int]
+) -> tuple[Page, dict[int, Charge]]:
     """A reading whose id a restore has forgotten adds nothing, since its retry pays in another page.
 
     The `fresh` readings' ids were just bound in this very store. So was any that the page knows.
     """
-    charges: list[Charge] = []
+    charges: dict[int, Charge] = {}
     doubted: list[Reading] = []
     bound: set[int] = set()
 
     def merging(page: Page) -> Page:
-        charges.clear()
-        doubted.clear()
+        nonlocal charges, doubted
+        sure, doubted = list[Reading](), []
         for each in own:
-            if not each.id_key or each.request in page.charges or each.id in fresh or each.id in bound:
-                charges.append(page.merge(each))
-            else:
-                charges.append(Charge())
-                doubted.append(each)
+            is_known = not each.id_key or each.request in page.charges or each.id in fresh or each.id in bound
+            (sure if is_known or page.is_full else doubted).append(each)
+        charges = page.merge_all(sure) | {each.id: Charge() for each in doubted}
         return page
 
-    page = await _change(store, key := _page_key(account, minute), Page, merging)
+    page = await _change(store, key, Page, merging)
     for at in range(0, len(doubted), IDS_READ_AT_ONCE):
         some = doubted[at : at + IDS_READ_AT_ONCE]
         answers = await asyncio.gather(*(_is_still_bound(store, each) for each in some))
         bound.update(each.id for each, is_bound in zip(some, answers, strict=True) if is_bound)
-    return await _change(store, key, Page, merging) if bound else page, charges
+    if bound:
+        page = await _change(store, key, Page, merging)
+    return page, charges
 
 
 async def count(store: Store, account: str, pages: dict[int, Page]) -> None:
@@ -115,9 +128,9 @@ async def make_sure_of(store: Store, found: Iterable[Reading]) -> None:
     for each in found:
         pages[each.account, each.minute].append(each)
     for (account, minute), own in pages.items():
-        with passing_damage(), contextlib.suppress(BadInput):  # The page may be full.
-            page, _ = await merge(store, account, minute, own)
-            await count(store, account, {minute: page})
+        with passing_damage(), contextlib.suppress(BadInput):  # Its charges may outgrow a page.
+            merged, _ = await merge(store, account, minute, own)
+            await count(store, account, merged)
 
 
 async def put_copy(store: Store, front: str, owner: str, block: bytes) -> None:
