@@ -74,45 +74,49 @@ class Batches:
             batch = await self._storage.find(BatchJob, key_of("batch", account.name, _id(bound, content)))
             if not batch and self._storage.now() >= int(bound.created_s + lasts_s):
                 raise ApiError(409, "id_reused", "This Idempotency-Key's batch has expired. Use a new one.")
-        is_new = False
-        if not batch:
-            file = await self._input(account.name, order, deadline_s)
-            wish = await self._wish(request, account, order, file)
-            if (
-                self._router.may_forward(request)
-                and (far := await self._pass_on(request, order, wish)) is not None
-            ):
-                return far
-            now_s = self._runner.clock.now()
-            id = new_id("batch_", now_s)
-            if request_id:
-                id = _id(await admission.reserve_for_batch(account.name, request_id, content, now_s), content)
-            runs_s = deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S)
-            own = BatchJob(
-                id=id,
-                name=Name.new(key_of("batch", account.name, id), now_s + lasts_s),
-                account=account.name,
-                created_s=now_s,
-                endpoint=order.endpoint,
-                input=file,
-                metadata=order.metadata,
-                deadline_at_s=now_s + deadline_s,
-                ends_s=now_s + runs_s,
-                version=self._runs.requester.serving(wish.version) if wish.version else "",
-                store_id=self._storage.folder_wait.store_id,
-                key_stamp=key_stamp_of(account),
-                due=self._runner.clock.uptime_in(runs_s),
-                home=self._router.home_for(request, wish),
-            )
+        if batch and (batch := await self._storage.claim(batch)):
+            return await self._show_accepted(batch, is_new=False)
+        file = await self._input(account.name, order, deadline_s)
+        wish = await self._wish(request, account, order, file)
+        if (
+            self._router.may_forward(request)
+            and (far := await self._pass_on(request, order, wish)) is not None
+        ):
+            return far
+        now_s = self._runner.clock.now()
+        id = new_id("batch_", now_s)
+        if request_id:
+            id = _id(await admission.reserve_for_batch(account.name, request_id, content, now_s), content)
+        runs_s = deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S)
+        own = BatchJob(
+            id=id,
+            name=Name.new(key_of("batch", account.name, id), now_s + lasts_s),
+            account=account.name,
+            created_s=now_s,
+            endpoint=order.endpoint,
+            input=file,
+            metadata=order.metadata,
+            deadline_at_s=now_s + deadline_s,
+            ends_s=now_s + runs_s,
+            version=self._runs.requester.serving(wish.version) if wish.version else "",
+            store_id=self._storage.folder_wait.store_id,
+            key_stamp=key_stamp_of(account),
+            due=self._runner.clock.uptime_in(runs_s),
+            home=self._router.home_for(request, wish),
+        )
+        with self._runner.withdrawals.on_failure(own):
             batch = await self._runner.accept("batch", own)
-            is_new = batch.name == own.name
+            return await self._show_accepted(batch, is_new=batch.name == own.name)
+
+    async def _show_accepted(self, batch: BatchJob, is_new: bool) -> web.Response:
         if not batch.ended_s:
             batch = await even_if_cancelled(self._hold_file(batch, is_new))
         return json_response(objects.batch_object(await self._settle(batch)))
 
     async def list(self, request: web.Request, account: Account) -> web.Response:
         stored = await self._storage.heads(BatchJob, keys_of("batch", account.name))
-        batches = await asyncio.gather(*map(self._settle, stored))
+        claimed = await asyncio.gather(*map(self._storage.claim, stored))
+        batches = await asyncio.gather(*map(self._settle, filter(None, claimed)))
         return json_response(objects.page([*map(objects.batch_object, batches)], request.query, DEFAULT_PAGE))
 
     async def fetch(self, request: web.Request, account: Account) -> web.Response:

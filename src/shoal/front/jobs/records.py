@@ -3,7 +3,7 @@
 import hashlib
 import math
 import secrets
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -129,6 +129,18 @@ class Job(Head, frozen=True, kw_only=True):
     home: Home = FIRST_HOME
     key_stamp: int = 0  # Of the key that it came with.
     store_id: str = ""  # The identity of the store that took it.
+    is_claimed: bool = False  # Another request than the one that made it has been shown it, so it stays.
+    is_withdrawn: bool = False  # This is the gravestone of one that nobody was shown. A retry replaces it.
+
+    def claimed(self) -> Self:
+        return replace(self, is_claimed=True) if self.is_open else self
+
+    def gravestone(self) -> Self:
+        """Takes its place, so that no late write brings it back. It has expired already."""
+        return replace(self, name=Name.new(self.name.key, 0), ended_s=self.created_s)
+
+    def withdrawn(self) -> Self:
+        return replace(self.gravestone(), is_withdrawn=True)
 
     @property
     def weight(self) -> int:
@@ -165,9 +177,8 @@ class ResponseJob(Job, frozen=True, kw_only=True):
     def as_queued(self) -> bytes:
         return self.unseen_queued or self.queued
 
-    def gravestone(self) -> "ResponseJob":
-        """Takes its place after a delete, so that no late write brings it back. It has expired already."""
-        return ResponseJob(
+    def gravestone(self) -> Self:
+        return type(self)(
             id=self.id,
             name=Name.new(self.name.key, 0),
             account=self.account,

@@ -23,6 +23,7 @@ from shoal.front.jobs.clock import Clock
 from shoal.front.jobs.records import BatchJob, Job, Kind, Name, QueueEntry, ResponseJob
 from shoal.front.jobs.roster import News, Roster
 from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled
+from shoal.front.jobs.withdrawals import Withdrawals
 from shoal.front.requests.attempt import quota_key
 from shoal.ingress.fair_queue import has_room
 from shoal.store.base import StoreAway
@@ -73,6 +74,7 @@ class Runner:
         self.clock, self._storage, self._send = clock, storage, tell
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
         self._coming: dict[Name, QueueEntry] = {}  # Those that this front is storing.
+        self.withdrawals = Withdrawals(storage, self.retire)
         self._will_tell = self._has_stopped = False
         storage.recall, storage.is_before = self.recall, clock.is_before
 
@@ -245,7 +247,8 @@ class Runner:
         queue_entry, progress = self.roster.queue_entries.get(name), self._progress.get(name)
         is_followed = queue_entry and queue_entry.has_started and progress and progress.listeners
         is_kept = is_followed or name in self.roster.finished
-        if queue_entry and (self.roster.is_mine(queue_entry) or is_kept) and not self._has_stopped:
+        may_run = not (self._has_stopped or name in self.withdrawals)
+        if queue_entry and (self.roster.is_mine(queue_entry) or is_kept) and may_run:
             if name not in self.tasks:
                 self.tasks[name] = asyncio.create_task(self._work(queue_entry, self.progress(name)))
         elif task := self.tasks.pop(name, None):

@@ -1,0 +1,136 @@
+"""A job whose client got an error in place of its id does not run, unless somebody has seen it since."""
+
+import asyncio
+from functools import partial
+
+import openai
+import pytest
+
+from shoal.front.accounts.keys import Account
+from shoal.front.ids import records
+from shoal.front.jobs import runner
+from shoal.front.jobs.storage import HEADS, QUEUE_ENTRIES
+from shoal.store.base import StoreAway
+from tests.front.ids.test_one_bill import used_tokens
+from tests.front.jobs.clients import job, jsonl, line, once, sdk, sweep_after
+from tests.front.scripted import TIMEOUT_S, until
+
+NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
+
+
+class Outage:
+    """The first front loses the store at a job's head, which lands then or once it is told to."""
+
+    def __init__(self, rig, monkeypatch, is_late=False):
+        self.rig, self.is_late, self.write, self.is_on = rig, is_late, None, False
+        monkeypatch.setattr(rig.fronts[0]._jobs.storage, "_store", self)
+
+    def __getattr__(self, name):
+        async def call(key, *more, **named):
+            real = partial(getattr(self.rig.store, name), key, *more, **named)
+            if self.is_on:
+                raise StoreAway
+            if (
+                not self.write
+                and name == "put_if_absent"
+                and key.startswith((HEADS + "res", HEADS + "batch"))
+            ):
+                self.write, self.is_on = real, True
+                if not self.is_late:
+                    await real()
+                raise StoreAway
+            return await real()
+
+        return call
+
+    async def end(self):
+        self.is_on = False
+        if self.is_late:
+            await self.until_no_job_is_open()
+            await self.write()
+        await self.until_no_job_is_open()
+
+    async def until_no_job_is_open(self):
+        async with asyncio.timeout(TIMEOUT_S):
+            while await self.rig.store.scan(QUEUE_ENTRIES):
+                self.rig.fronts[0]._jobs.runner.roster.doubt()
+                await asyncio.sleep(0.02)
+
+
+@pytest.fixture
+def settings(monkeypatch):
+    monkeypatch.setattr(records, "STORE_RETRY_S", 0.01)
+    monkeypatch.setattr(runner, "TICK_S", 0.02)
+    return {"api_keys": True}
+
+
+@pytest.fixture
+async def clients(rig):
+    key = await rig.fronts[0]._accounts.create(Account("ada"))
+    await until(lambda: any(each.is_fit for each in rig.fronts[1]._jobs.runner.roster._peers.values()))
+    async with sdk(rig.urls[0], key) as here, sdk(rig.urls[1], key) as there:
+        yield here, there
+
+
+@pytest.fixture(params=["responses", "batches"])
+async def order(request, clients):
+    """Gives a client's calls for that kind, and what to create."""
+    if request.param == "responses":
+        return lambda client: client.responses, job()
+    file = await clients[0].files.create(file=("lines.jsonl", jsonl([line("a")])), purpose="batch")
+    fields = {"input_file_id": file.id, "endpoint": "/v1/chat/completions", "completion_window": "24h"}
+    return lambda client: client.batches, fields
+
+
+async def refused(outage, create):
+    asking = asyncio.create_task(create)
+    await until(lambda: outage.is_on)
+    with pytest.raises(openai.APIStatusError, match="503"):
+        await asking
+
+
+def has_ended(found):
+    return found.status in ("completed", "incomplete")
+
+
+@pytest.mark.parametrize(("named", "is_late"), [({}, False), (NAMED, False), (NAMED, True)])
+async def test_it_costs_nothing_and_a_later_retry_makes_it_anew(
+    rig, monkeypatch, clients, order, named, is_late
+):
+    (here, there), (calls, fields), outage = clients, order, Outage(rig, monkeypatch, is_late)
+    await refused(outage, calls(here).create(**fields, **named))
+    await outage.end()
+    assert rig.started.empty() and not await used_tokens(rig)
+    assert not (await there.batches.list()).data
+    id = (await calls(there).create(**fields, **named)).id
+    await once(calls(here).retrieve, id, has_ended)
+    assert rig.started.qsize() == 1 and await used_tokens(rig)
+    await outage.until_no_job_is_open()
+    await sweep_after(rig, 40 * 86_400)
+    assert not await rig.store.scan(HEADS)
+
+
+@pytest.mark.parametrize("is_racing", [False, True])
+async def test_one_that_a_retry_was_given_runs(rig, monkeypatch, clients, order, is_racing):
+    """A retry that races has looked for the job before it was there."""
+    (here, there), (calls, fields), outage = clients, order, Outage(rig, monkeypatch)
+    await refused(outage, calls(here).create(**fields, **NAMED))
+    with monkeypatch.context() as patch:
+        if is_racing:
+            storage = rig.fronts[1]._jobs.storage
+            last = storage.last
+            patch.setattr(
+                storage, "last", lambda kind, key: last(kind, key) if "file" in key else asyncio.sleep(0)
+            )
+        id = (await calls(there).create(**fields, **NAMED)).id
+    await outage.end()
+    assert has_ended(await calls(here).retrieve(id)) and rig.started.qsize() == 1
+
+
+@pytest.mark.parametrize("order", ["batches"], indirect=True)
+async def test_a_batch_that_a_list_has_shown_runs(rig, monkeypatch, clients, order):
+    (here, there), (_, fields), outage = clients, order, Outage(rig, monkeypatch)
+    await refused(outage, here.batches.create(**fields))
+    (shown,) = (await there.batches.list()).data
+    await outage.end()
+    assert has_ended(await here.batches.retrieve(shown.id))
