@@ -28,4 +28,4 @@ A plain `shoal up`, which resumes its last model, does the same. Offline it stop
 **Tests.** `tests/model/test_old_imports.py`. Six kinds of misread setting and the offline case failed without the fix.
 
 **Cost.** One start after the upgrade needs the hub, for the small files. An unfinished import of an earlier importer begins again, since the revision is now part of its recipe, and the check of theta at a resume is gone.
-Weights are not compared, and neither are the constants that an import folds into them.
+Weights were not compared [until 0.4.1](an-old-import-kept-wrong-weights.md).

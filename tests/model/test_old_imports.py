@@ -5,13 +5,16 @@ from unittest.mock import Mock
 
 import huggingface_hub
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.importing import find_or_import, reuse
+from shoal.importing.checkpoint import Checkpoint
 from shoal.model.format import MANIFEST_NAME, Model
 from tests.model import test_import_runs
+from tests.model.checkpoints import make_checkpoint_with_module
 from tests.model.test_import_runs import Hub, edit_json, import_name_with_wrong_theta
 
 deepseek = test_import_runs.deepseek
@@ -101,3 +104,51 @@ def test_a_start_without_a_source_checks_its_last_import_too(place, deepseek):
     ((of_folder := find_or_import(str(deepseek), place.parent, print)) / "importer.stamp").unlink()
     with pytest.raises(BadInput, match="Give that checkpoint again"):
         reuse(of_folder, print)
+
+
+WRONG_WEIGHTS = {
+    "head": lambda name: name == "lm_head.weight",
+    "a norm": lambda name: name.endswith("7.input_layernorm.weight"),
+    "a router": lambda name: name.endswith("7.mlp.gate.weight"),
+    "an expert": lambda name: "7.mlp.experts." in name and "up_proj" in name,
+}
+
+
+def import_wrongly(monkeypatch, source, imports, what):
+    tensor = Checkpoint.tensor
+
+    def wrongly(self, name, *rows):
+        return tensor(self, name, *rows) * np.float32(1.01 if WRONG_WEIGHTS[what](name) else 1)
+
+    with monkeypatch.context() as earlier:
+        earlier.setattr(Checkpoint, "tensor", wrongly)
+        return find_or_import(source, imports, print)
+
+
+@pytest.mark.parametrize("what", WRONG_WEIGHTS)
+def test_wrong_weights_are_imported_again(place, tmp_path, monkeypatch, what):
+    wrong, right = import_wrongly(monkeypatch, NAME, tmp_path / "wrong", what), Model.open(place).version
+    (wrong / "importer.stamp").unlink()
+    assert Model.open(wrong).version != right
+    assert Model.open(find_or_import(NAME, wrong.parent, print)).version == right
+    assert list(wrong.parent.iterdir()) == [wrong]
+
+
+def test_the_first_releases_import_is_checked_though_its_settings_were(place, tmp_path, monkeypatch):
+    """It has no stamp of its source, and 0.4.0 gave it the importer's."""
+    wrong = import_wrongly(monkeypatch, NAME, tmp_path / "wrong", "head")
+    shutil.copy(wrong / "importer.stamp", place)
+    for each in wrong, place:
+        (each / "source.stamp").unlink()
+        assert Model.open(reuse(each, print)).version == Model.open(place).version
+    go_offline(monkeypatch)
+    assert reuse(place, print) == place
+
+
+def test_a_right_import_with_a_multi_token_module_stays(tmp_path):
+    (folder := tmp_path / "checkpoint").mkdir()
+    make_checkpoint_with_module(folder)
+    ((place := find_or_import(str(folder), tmp_path / "old", print)) / "importer.stamp").unlink()
+    said = []
+    assert Model.open(find_or_import(str(folder), place.parent, said.append)).manifest.draft_layers
+    assert not said

@@ -16,6 +16,7 @@ from shoal.model.picks import PICKS_NAME
 
 _STAMP_NAME = "source.stamp"
 _IMPORTER_NAME = "importer.stamp"  # The generation of the last importer that made it, or found it right.
+_WEIGHTS_NAME = "weights.stamp"  # Those were found right too. 0.4.0 checked only the settings.
 _UNCHECKED = (
     "an earlier release made {place}, and may have misread its checkpoint. {cause}. "
     "To use that import as it is, give its folder, as in `--model {place}`"
@@ -77,8 +78,12 @@ def _model_in(place: Path) -> Model:
 
 
 def _is_stamped(place: Path) -> bool:
-    path = place / _IMPORTER_NAME
-    return path.exists() and path.read_bytes() == b"%d" % importer.IMPORTER_GENERATION
+    """Only 0.1.0 is known to have misread weights, and it left no stamp of the source."""
+    path, is_later = (
+        place / _IMPORTER_NAME,
+        any((place / name).exists() for name in (_STAMP_NAME, _WEIGHTS_NAME)),
+    )
+    return is_later and path.exists() and path.read_bytes() == b"%d" % importer.IMPORTER_GENERATION
 
 
 def _stamp(place: Path) -> None:
@@ -91,6 +96,7 @@ def _recheck(place: Path, source: str) -> bool:
     except BadInput as error:
         raise BadInput(_UNCHECKED.format(place=place, cause=f"That can't be checked: {error}")) from None
     if is_right:
+        (place / _WEIGHTS_NAME).touch()
         _stamp(place)
     return is_right
 
@@ -99,6 +105,9 @@ def _may_replace(place: Path) -> bool:
     """Whether it is free, or holds an import that was made here and nothing else."""
     if place.is_symlink() or not place.exists():
         return not place.is_symlink()
-    own = {place / name for name in (MANIFEST_NAME, PICKS_NAME, _STAMP_NAME, _IMPORTER_NAME, "files")}
+    own = {
+        place / name
+        for name in (MANIFEST_NAME, PICKS_NAME, _STAMP_NAME, _IMPORTER_NAME, _WEIGHTS_NAME, "files")
+    }
     is_only_a_model = set(place.glob("*")) <= own and all(map(is_writers_file, place.glob("files/*")))
     return (place / _STAMP_NAME).exists() and is_only_a_model

@@ -1,8 +1,9 @@
-"""Whether an earlier importer read a checkpoint's settings as this one does. It needs no weights."""
+"""Whether an earlier importer read a checkpoint as this one does."""
 
 import contextlib
 import datetime
 import hashlib
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,7 @@ from shoal.errors import BadInput
 from shoal.importing.chat import read_chat, read_tokenizer
 from shoal.importing.checkpoint import Checkpoint
 from shoal.importing.generation import DEFAULT_MAX_TOKENS, read_generation
+from shoal.importing.rechecking_weights import has_weights_of
 from shoal.importing.source import FolderSource, HubSource, cached_commits
 from shoal.model.format import Model
 from shoal.model.trunk.weights import load_ends
@@ -24,16 +26,31 @@ def was_read_right(model: Model, source: str) -> bool:
     """An import doesn't say which commit it is of, so any will do. The hub must say what files each has."""
     if Path(source).is_dir():
         return _agrees(model, FolderSource(Path(source)))
-    scratch = model.files.parent  # Nothing is written there.
+    place = model.files.parent
+    scratch = place.with_name(f".{place.name}.check")  # For a few shards at a time.
+    try:
+        return _agrees_with_a_commit(model, source, scratch)
+    finally:
+        shutil.rmtree(scratch, ignore_errors=True)
+
+
+def _agrees_with_a_commit(model: Model, source: str, scratch: Path) -> bool:
     latest = HubSource(source, scratch)
     for commit in set(cached_commits(source)) - {latest.folder.name}:
+        earlier = None
         with contextlib.suppress(BadInput):  # The hub may no longer have it.
-            if _agrees(model, HubSource(source, scratch, commit)):
-                return True
+            if _has_settings_of(model, found := HubSource(source, scratch, commit)):
+                earlier = found
+        if earlier and has_weights_of(model, Checkpoint(earlier)):
+            return True
     return _agrees(model, latest)
 
 
 def _agrees(model: Model, source: FolderSource) -> bool:
+    return _has_settings_of(model, source) and has_weights_of(model, Checkpoint(source))
+
+
+def _has_settings_of(model: Model, source: FolderSource) -> bool:
     manifest, config = model.manifest, Checkpoint(source).config
     tokenizer, tokenizer_file = read_tokenizer(source.folder, config.architecture.vocab)
     chat = read_chat(source.folder, datetime.date.fromisoformat(manifest.chat.date), config.template)
