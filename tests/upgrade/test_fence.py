@@ -66,9 +66,9 @@ class Site:
     def upgrade(self, *options):
         return shoal_store("upgrade", "--config", self.config, *options)
 
-    def upgrade_until(self, step):
+    def upgrade_until(self, step, *options):
         killed = sys.executable, "-m", "tests.upgrade.killed", step
-        done = subprocess.run([*killed, "store", "upgrade", "--config", self.config])
+        done = subprocess.run([*killed, "store", "upgrade", "--config", self.config, *options])
         assert done.returncode == -signal.SIGKILL
 
     def start(self):

@@ -8,11 +8,13 @@ import logging
 from typing import Any
 
 from bson import ObjectId
-from pymongo import WriteConcern
+from pymongo import AsyncMongoClient, WriteConcern
 from pymongo.asynchronous.database import AsyncDatabase
 from pymongo.driver_info import DriverInfo
+from pymongo.errors import OperationFailure, PyMongoError
 
 from shoal.errors import BadInput
+from shoal.store.base import StoreAway
 from shoal.store.formats import FENCE, FIRST_TABLE, TABLE, Unfenced
 
 log = logging.getLogger(__name__)
@@ -23,6 +25,7 @@ _FIRST_BARRIERS, BARRIERS = "barriers", "barriers2"
 _DRAFT = "barriers-draft-"
 DRIVER = DriverInfo("shoal")  # Releases before 0.4 give none.
 
+_WRONG_PASSWORD = 18
 FAILED_READ = 241  # The view's error, which no retry mends.
 # It fails even with no records. A constant expression would fail already when the view is made.
 _NO_TEXT = {"$substrBytes": [{"$toString": {"$size": "$any"}}, 0, 0]}
@@ -86,6 +89,18 @@ async def old_clients(database: Database) -> list[str]:
         {"$match": {"clientMetadata.driver.name": {"$regex": r"^PyMongo.*\|async$"}, "appName": own}},
     ]
     return sorted({each["client"] async for each in await database.client.admin.aggregate(listing)})
+
+
+async def takes_password(uri: str, password: str) -> bool:
+    """For the user of that URI."""
+    try:
+        async with AsyncMongoClient[dict[str, Any]](uri, password=password, driver=DRIVER) as client:
+            await client.admin.command("ping")
+    except PyMongoError as error:
+        if isinstance(error, OperationFailure) and error.code == _WRONG_PASSWORD:
+            return False
+        raise StoreAway(f"cannot try the old password: {error}") from None
+    return True
 
 
 def _has_begun(found: Listing) -> bool:

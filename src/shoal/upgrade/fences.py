@@ -6,6 +6,7 @@ import sqlite3
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Protocol
+from urllib.parse import urlsplit
 
 from shoal.cluster.stores import EMBEDDED_NAME, has_embedded, open_mongo
 from shoal.config.settings import Settings
@@ -33,8 +34,10 @@ class Fence(Protocol):
         """For a store that had its fence, beside which an earlier release may have made another."""
 
 
-def fence_of(settings: Settings) -> Fence:
-    return SqliteFence(settings.dir / EMBEDDED_NAME) if has_embedded(settings) else MongoFence(settings)
+def fence_of(settings: Settings, old_password: str | None) -> Fence:
+    if has_embedded(settings):
+        return SqliteFence(settings.dir / EMBEDDED_NAME)
+    return MongoFence(settings, old_password)
 
 
 class SqliteFence:
@@ -64,8 +67,8 @@ class SqliteFence:
 
 
 class MongoFence:
-    def __init__(self, settings: Settings) -> None:
-        self._settings = settings
+    def __init__(self, settings: Settings, old_password: str | None = None) -> None:
+        self._settings, self._old_password = settings, old_password
         self._draft: str | None = None
 
     async def look_before(self, look: Look) -> None:
@@ -99,12 +102,29 @@ class MongoFence:
 
     async def _refuse_sleepers(self, store: "MongoStore") -> None:
         """Without keys, 0.2.0 could bind a used id if it woke between the fence's two commands."""
-        if self._settings.store_uri and not self._settings.api_keys and (found := await store.old_clients()):
+        if not (uri := self._settings.store_uri) or self._settings.api_keys:
+            return
+        await self._refuse_old_password(uri)  # First, so that none can connect after the look.
+        if found := await store.old_clients():
             hosts = ", ".join(sorted({client.rpartition(":")[0] for client in found}))
             raise BadInput(
                 f"an old coordinator is still connected to MongoDB from {hosts}: stop it, even if it is "
                 "paused. If that is another program, add an `appName` of your choice to `store_uri`"
             )
+
+    async def _refuse_old_password(self, uri: str) -> None:
+        """One that is cut off has no connection to be found by."""
+        from shoal.store import mongo_fence  # PyMongo is slow to import.
+
+        if not urlsplit(uri).password:
+            return
+        if not self._old_password:
+            raise BadInput(
+                "without API keys, an old coordinator that is paused could answer an id twice: change the "
+                "password of its MongoDB user, put that in `store_uri`, and give the last as --old-password"
+            )
+        if await mongo_fence.takes_password(uri, self._old_password):
+            raise BadInput("MongoDB still takes the old password: change it, and put the new in `store_uri`")
 
     def _opened(self, table: str) -> "contextlib.AbstractAsyncContextManager[MongoStore]":
         return closing(open_mongo(self._settings, table))

@@ -61,6 +61,7 @@ class Upgrade:
     say: Callable[[str], None]
     backup_file: Path | None = None
     fails_jobs: bool = False
+    old_password: str | None = None
 
     async def run(self) -> None:
         settings = self.settings
@@ -72,7 +73,7 @@ class Upgrade:
         with own_folder(settings.dir) if is_alone else _only_run_in(settings.dir):
             if (found := await self._format()) > FORMAT:
                 raise BadInput(formats.refusal(found))
-            fence = fence_of(settings)
+            fence = fence_of(settings, self.old_password)
             async with closing(open_own_or_shared(settings)) as store:
                 if await self._is_past_backup(store):
                     await fence.refuse_two_stores()
