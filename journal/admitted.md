@@ -54,24 +54,36 @@ A third (model-run) held each against 0.3.1, mostly by reading its tests. An ite
 | `churn` has gaps, and `cold-crawlers` and `double-outage` miss their limits, [on some seeds](expected-demand.md#luck-and-what-is-still-missed) | `test_judge_and_simulator.py`, for the first two. The third meets its limit on its file's seed |
 | A batch lengthens chats' gaps on a small fleet | `test_fleet.py` |
 
+## Given up too early
+
+A later reading (model-run) found a fix left to try for each of these. Those that are still open have tests in `tests/open/test_charges.py`.
+
+| Bug | Now |
+| --- | --- |
+| An upgrade charged open requests twice | [Fixed](bugs/an-upgrade-charged-open-requests-twice.md), but for the row below |
+| An old import kept wrong weights | [Fixed](bugs/an-old-import-kept-wrong-weights.md) |
+| A job ran after its 503 | [It is withdrawn](bugs/a-job-ran-after-its-503.md). Open if its front is lost or stays cut off |
+| A paused 0.2.0 could answer in the fence's gap | [Fixed where MongoDB has a password](bugs/a-cut-off-release-could-log-in.md) |
+| Use was free beyond a full page, or two days late | [Full pages pass requests on](bugs/use-beyond-a-full-page-was-free.md). Open for late use, and for requests that outgrow their page |
+| Calls go unpaid after a lost disk and a new secret | Open. [Anchors in the ledger were too large](bugs/anchors-on-one-disk.md) |
+| An answer whose only disk is away gets 410 once its version has retired | Open. [Keeping the version was tried](bugs/unsaved-answer-on-one-disk.md#keeping-the-version) |
+
 ## No fix is possible
 
 | Case | Why |
 | --- | --- |
-| An answer's only disk is away, and its version has retired | A front that reaches nobody [has one disk](bugs/unsaved-answer-on-one-disk.md), and running chats must end while the store is away. The retry gets 410 until that disk is back |
 | A restore or forced start forgets later ids and credit. Putting back every folder with the store revives old keys | Nothing that is left differs from a history in which those never happened |
 | Both copies of an id's key go wrong alike, or MongoDB removes its document with both index entries, or confirms an insert that it never made | The store is then [the very one](keys-kept-twice.md#what-is-left) in which that id was never used. Any number of copies has such a case |
 | After `shoal store stop-waiting`, or once both copies of an act are gone, a deleted file is served or a revoked key can be reinstated | Take two histories that differ only in that act, confirmed while the survivor was cut off. Its disk is the same in both, so any rule treats them alike: it serves a deleted file, or loses a good one. So it [withholds both](the-wait-for-folders.md) while a copy may still return, and only the operator can say that none will |
 | A ban comes late where no folder that has it can be reached: beyond a cut, or during the wait after a restore | By the same two histories, any device may be the banned one. So a coordinator can only serve it, or serve no chat at all, and chats must outlast a cut. [It gets only checked work, and only while chats run](the-wait-for-folders.md#bans) |
 | The last tokens of a reply that never finishes are free, if its coordinator is lost with its disk before their count has left it | Take two histories. In one, a front writes a token to its client, and its machine is then lost. In the other it is lost just before. No message has left it in between, so all that remains is the same in both, and any rule charges them alike: too little in the first, or too much in the second. A token that first waited for another machine's word would leave the same two histories, now with the count sent in both, and would stop running chats in a cut. So the count [leaves right after the token](copies-of-readings.md), and no token waits. A front that reaches neither the store nor another coordinator has one disk for as long as that lasts |
-| A request that the stop of a release before 0.4 interrupts can pay twice for what it had by then | That release keeps only each account's sum, and charges from when an engine starts, which may be before the id is bound. So take two histories. In one, the stop cancels a request that has all its tokens. In the other it was still queued, and another request of its account used as many, which left no record either. Both leave the same sum and the same id, with no checkpoint and no answer, so any rule for the retry charges too much in the first or too little in the second. The same holds for tokens since a last checkpoint. [It was traced](bugs/an-upgrade-was-short.md#the-job-that-paid-twice), and the upgrade's steps avoid it |
-| An id may be bound, or a job accepted, after its 503 | A write that timed out may still land, and the deadline forbids waiting to learn that |
+| A plain request can pay twice, if a release before 0.4 charged it and was stopped before it bound its id | Its retry finds the same store as a new request does. All else that such a release left open [counts as paid](bugs/an-upgrade-charged-open-requests-twice.md) |
+| An id may be bound after its 503 | A write that timed out may still land, and the deadline forbids waiting to learn that |
 | An error is late behind a flood of handshakes | Its deadline can't be read before its own handshake |
 | A string of Qwen3-Coder with `</parameter>` before another tag is read as two | Two values have the very same text |
 | An id of 0.1.0 whose model was named in hex digits gets 409 | Its record [equals that of an id](bugs/old-ids-read-otherwise.md#the-first-two-releases) for which 409 is the right answer |
 | 0.2.0 bound an id that it refused, or ended volunteers' keys and set new terms unseen | That release did it, and left no word of it. It no longer runs beside this one. The changelog has a step for each |
-| A keyless 0.2.0, paused and cut off during an upgrade under `store_uri`, comes back between two commands | Only a view fails its reads, a view needs a free name, and a free name takes any insert. [The one swap with no gap](one-release-at-a-time.md#two-commands) has it answer wrongly for good. The upgrade refuses while it is connected |
-| A coordinator's disk is lost or takes no writes, its memory is lost too, and the secret is replaced before its unsettled calls are claimed | Nothing that is left tells those tickets from a thief's, and chats must not wait for such a disk. They go unpaid, and nobody is barred. With a sound disk, [hash chains](unpaid-calls.md#hash-chains) prove them all |
+| A keyless 0.2.0, paused and cut off during an upgrade in a MongoDB without passwords, comes back between two commands | Only a view fails its reads, a view needs a free name, and a free name takes any insert. [The one swap with no gap](one-release-at-a-time.md#two-commands) has it answer wrongly for good. There is no login [to replace](bugs/a-cut-off-release-could-log-in.md). The upgrade refuses while it is connected |
 | In an upgraded folder, releases before 0.4 say only "Is a directory" | They print the folder's name and the system's text, and neither is ours. A file in `owner.lock` has the sentence as its name |
 | A tab counts its data cap for each coordinator's address | Browsers keep origins' storage apart |
 | Volunteers can recover prompts, and a join page's server can read its key | Experts compute on rows in the clear. The server supplies the script that exports the key |
