@@ -12,6 +12,7 @@ from shoal.text.fields import RequestError
 from shoal.text.options import Options
 from shoal.text.sampler import Sampler
 from shoal.text.transcript import Transcript
+from shoal.text.unions import settled
 from tests.model.grammars import spelled
 from tests.model.test_tagged_calls import split
 from tests.model.test_tools import TURNS, prepare, toy  # noqa: F401
@@ -111,6 +112,19 @@ def test_words_may_name_marks_and_show_other_markup(toy, name):  # noqa: F811
         assert model.reply(words) == ("", words, [])
 
 
+def test_a_word_that_ends_like_a_tools_name_is_no_call(toy):  # noqa: F811
+    tools = [tool("ls"), tool("get_time")]
+    keyed = Model(toy, "keyed", tools)
+    for model, words in [
+        (keyed, "It needs the closing tools </tool_call> tag."),
+        (Model(toy, "invoked", tools), '<invoke name="my_ls"><target/></invoke>'),
+        (Model(toy, "xml", tools), "<function=my.ls></function>"),
+    ]:
+        assert model.reply(words) == ("", words, [])
+    for head in "ls", "So.ls", "我来查一下ls", "Let me checkget_time":
+        assert keyed.reply(f"{head}</tool_call>") is None
+
+
 def choice(kind, **types):
     properties = {"op": {"const": kind}, **types}
     return {"properties": properties, "required": [*properties], "additionalProperties": False}
@@ -145,6 +159,52 @@ def test_the_keys_that_are_given_may_show_the_choice(toy):  # noqa: F811
     model = Model(toy, "keyed", [tool("find", {"oneOf": choices})])
     for arguments in {"id": "12", "a": 1}, {"id": 12, "b": 1}:
         assert model.reply(model.calls([("find", arguments)]))[2] == [("find", arguments)]
+
+
+@pytest.mark.parametrize("name", WITH_TAGS)
+@pytest.mark.parametrize("strict", [False, True])
+def test_the_bounds_of_numbers_may_show_the_choice(toy, name, strict):  # noqa: F811
+    small, large = INTEGER | {"maximum": 100}, INTEGER | {"exclusiveMinimum": 100}
+    choices = [
+        choice("a", v=TEXT | {"pattern": "^[0-9]{5}$"}),
+        choice("a", v=small),
+        choice("b", v=TEXT, size=small),
+        choice("b", v=INTEGER, size=large),
+    ]
+    model = Model(toy, name, [tool("f", {"anyOf": choices}, strict)])
+    for arguments in [
+        {"op": "a", "v": "90210"},
+        {"op": "a", "v": 100},
+        {"op": "b", "v": "7", "size": 100},
+        {"op": "b", "v": 7, "size": 101},
+    ]:
+        assert model.reply(model.calls([("f", arguments)]))[2] == [("f", arguments)]
+
+
+def test_no_number_is_too_long_to_choose_by(toy):  # noqa: F811
+    choices = [{"properties": {"op": {"const": n}, "v": kind}} for n, kind in enumerate([TEXT, INTEGER])]
+    arguments = settled(
+        f'{{"op": {"7" * 5000}, "v": "1"}}',
+        Model(toy, "keyed", [tool("f", {"anyOf": choices})]).resolved.markup.choices["f"],
+        KEYED.tags,
+    )
+    assert arguments == f'{{"op": {"7" * 5000}, "v": 1}}'
+
+
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("text", ["12e45678", "1e" + "9" * 30, "[1e" + "9" * 30 + "]"])
+def test_a_hash_is_no_number_with_a_huge_exponent(toy, strict, text):  # noqa: F811
+    choices = [choice("a", v={"type": kind}) for kind in ("string", "number", "array")]
+    model = Model(toy, "keyed", [tool("f", {"anyOf": choices}, strict)])
+    calls = [("f", {"op": "a", "v": text})]
+    assert model.reply(model.calls(calls))[2] == calls
+
+
+@pytest.mark.parametrize("spelled", [["STRING", "null"], ["str", "None"], "str, optional", "str | None"])
+def test_a_string_stays_one_however_its_types_are_spelled(toy, spelled):  # noqa: F811
+    model = Model(toy, "keyed", [tool("find", {"properties": {"zip": {"type": spelled}}})])
+    calls = [("find", {"zip": "90210"}), ("find", {"zip": None})]
+    assert model.reply(model.calls(calls))[2] == calls
 
 
 def either_or(rule):

@@ -217,6 +217,15 @@ def test_a_template_has_a_budget(toy, monkeypatch, slow):  # noqa: F811
     assert served.resolved({"messages": [USER] * 20})
 
 
+def test_an_id_that_an_earlier_release_took_is_rendered_without_a_budget(toy, monkeypatch):  # noqa: F811
+    served, body = Served(toy, TURNS), {"messages": [USER] * 1000}
+    prompt = served.resolved(body).prompt
+    monkeypatch.setattr(steps, "MAX_STEPS", 1000)
+    assert served.resolved(body, parse=lambda *given: parse_as_before(*given, 9)).prompt == prompt
+    with pytest.raises(RequestError, match="takes too long"):
+        served.resolved(body)
+
+
 def test_rendering_ends_with_its_request(toy):  # noqa: F811
     served, ending = Served(toy, TURNS), threading.Event()
     token = steps.has_ended.set(ending)

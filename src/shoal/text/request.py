@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from shoal.errors import BadInput
 from shoal.model.format import Model
+from shoal.text import steps
 from shoal.text.body import REPLY_REVISION, Defaults, Extras, Request
 from shoal.text.constraints import Constraint, Shape, key_order
 from shoal.text.continuing import thought_of
@@ -73,7 +74,8 @@ def resolve(
     shape, extras, given = model.manifest.architecture, request.extras, request.prompts[index]
     content, tools = _shapes(extras)
     order = [] if grammar else key_order([*filter(None, [content]), *tools.values()])
-    prompt = _prompt_tokens(request, given, text, order)
+    with steps.budget(not request.is_of_earlier_release):  # That release has rendered it, with none.
+        prompt = _prompt_tokens(request, given, text, order)
     if min(prompt) < 0 or max(prompt) >= shape.vocab:
         raise RequestError(f"token ids must be from 0 to {shape.vocab - 1}", request.prompt_param)
     if any(token >= shape.vocab for token, _ in extras.options.logit_bias):

@@ -3,8 +3,9 @@
 It is not timed, so that every machine takes the same conversations.
 """
 
+import contextlib
 import threading
-from collections.abc import Sized
+from collections.abc import Iterator, Sized
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
@@ -30,10 +31,21 @@ class Abandoned(BaseException):
 
 class _Count(threading.local):
     steps = next_look = 0
+    has_budget = True
 
 
 _count = _Count()
 has_ended = ContextVar[threading.Event | None]("has_ended", default=None)  # The request that is rendered.
+
+
+@contextlib.contextmanager
+def budget(applies: bool) -> Iterator[None]:
+    """Without one, a rendering still ends with its request."""
+    _count.has_budget = applies
+    try:
+        yield
+    finally:
+        _count.has_budget = True
 
 
 def begin() -> None:
@@ -43,11 +55,11 @@ def begin() -> None:
 def spend(steps: int) -> None:
     _count.steps += steps
     if _count.steps >= _count.next_look:
-        _count.next_look = min(_count.steps + _STEPS_A_LOOK, MAX_STEPS)
+        _count.next_look = _count.steps + _STEPS_A_LOOK
         if (ending := has_ended.get()) and ending.is_set():
             raise Abandoned
-        if _count.steps >= MAX_STEPS:
-            raise TooManySteps
+    if _count.steps >= MAX_STEPS and _count.has_budget:
+        raise TooManySteps
 
 
 class CountingEnvironment(ImmutableSandboxedEnvironment):

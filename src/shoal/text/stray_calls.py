@@ -37,6 +37,7 @@ _HEADS: dict[CallStyle, str] = {
     "invoked": rf'<invoke\s++name="({_WORD})"\s*+>\s*+<|</invoke>\s*+</minimax:tool_call>',
     "typed": rf'<{DSML}(?:invoke|parameter)\s++name="',
 }
+_ONE_WORD = re.compile(r"[A-Za-z][a-z]+")
 _JSON_NAME = re.compile(r'"name"\s*+:\s*+"([^"]++)"')
 _JSON_END = re.compile(r"\}\s*+</tool_call>")
 _JSON_LIST = re.compile(r'\[\s*+\{\s*+"(?:name"\s*+:\s*+"[^"]++"\s*+,\s*+")?arguments"')
@@ -48,7 +49,13 @@ def has_head(words: str, style: CallStyle, tools: Collection[str], start: int = 
     if style == "json":
         return bool(_JSON_END.search(words, start)) and _names_tool(words, tools)
     heads = re.compile(_HEADS[style]).finditer(words, start)
-    return any(not head.lastindex or head[head.lastindex].endswith(tuple(tools)) for head in heads)
+    names = (head[head.lastindex] if head.lastindex else None for head in heads)
+    return any(not name or name in tools or (style == "keyed" and _is_glued(name, tools)) for name in names)
+
+
+def _is_glued(word: str, tools: Collection[str]) -> bool:
+    """Whether a tool's name follows other words at once. But `ls` is no name in "tools"."""
+    return any(word.endswith(name) and not _ONE_WORD.fullmatch(word[-len(name) - 1 :]) for name in tools)
 
 
 def ends_with_list(content: str, tools: Collection[str]) -> bool:

@@ -6,12 +6,17 @@ Any later key may show which choice is meant. So such a value is read as a strin
 import json
 import re
 from collections.abc import Collection
+from decimal import Decimal
 
 import msgspec
 
 from shoal.text.parameters import OTHER_KEYS, PYTHONS_WORDS, Kinds, Tags
+from shoal.text.ranges import Range
 
 _decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+_decode = json.JSONDecoder(parse_int=Decimal).decode  # `int` limits the digits.
+# Outside a string. No grammar takes such a number, and a hash may look like one.
+_HUGE_EXPONENT = re.compile(r'(?:[^"eE]|"(?:[^"\\]|\\.)*+"|[eE](?![-+]?[0-9]{4}))*+[eE]')
 _KINDS = {"{": "object", "[": "array", '"': "string", "t": "boolean", "f": "boolean", "n": "null"}
 
 
@@ -20,6 +25,7 @@ class Choice(msgspec.Struct, frozen=True, omit_defaults=True):
     kinds: Kinds  # A key that it forbids has none.
     required: list[str] = []
     constants: dict[str, list[str]] = {}  # As JSON, for the keys that allow only those.
+    ranges: dict[str, list[Range]] = {}  # For the keys whose numbers must lie in one of them.
 
 
 def settled(arguments: str, choices: list[Choice], tags: Tags) -> str:
@@ -55,15 +61,20 @@ def _other(text: str, kinds: Collection[str], tags: Tags) -> str | None:
         msgspec.json.decode(value, type=msgspec.Raw)
     except (msgspec.DecodeError, RecursionError):
         return None
-    return None if value.startswith('"') else value
+    return None if value.startswith('"') or _HUGE_EXPONENT.match(value) else value
 
 
-def _misses(members: dict[str, str], choice: Choice) -> tuple[int, int]:
+def _misses(members: dict[str, str], choice: Choice) -> tuple[int, int, int]:
     """A constant names a choice, so a wrong one counts for most."""
-    values = {key: json.loads(members[key]) for key in choice.constants if key in members}
+    values = {key: _decode(members[key]) for key in choice.constants if key in members}
     wrong = sum(value not in map(json.loads, choice.constants[key]) for key, value in values.items())
     mistyped = sum(_kind(value) not in _kinds(choice, key) for key, value in members.items())
-    return wrong, mistyped + sum(key not in members for key in choice.required)
+    outside = sum(
+        not any(each.holds(Decimal(value)) for each in choice.ranges[key])
+        for key, value in members.items()
+        if key in choice.ranges and value[0] not in _KINDS
+    )
+    return wrong, mistyped + sum(key not in members for key in choice.required), outside
 
 
 def _kinds(choice: Choice, key: str) -> tuple[str, ...]:

@@ -19,11 +19,11 @@ from shoal.text.constraints import Shape
 from shoal.text.cursor import Path
 from shoal.text.limits import MOST_STEPS, Fields
 from shoal.text.parsing.multiples import common_step, is_enforced, is_long
-from shoal.text.parsing.numbers import Range
 from shoal.text.parsing.rules import MAX_STEPS, Rules, TooIntricate, Unsupported
 from shoal.text.parsing.schemas import Case, Keywords, Kind, Schema, kind_of, kinds
 from shoal.text.parsing.strings import FORMATS, Strings
 from shoal.text.parsing.values import range_of
+from shoal.text.ranges import Range
 
 _STEP = re.compile(r'"(?:multipleOf|divisibleBy)":([0-9][-+.0-9eE]*)')
 _STEPS_A_CHARACTER = 20  # So the work keeps in step with the tokens that were paid for.

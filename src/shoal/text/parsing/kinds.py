@@ -1,6 +1,7 @@
 """The types of a tool's keys, for arguments between tags. Both the grammar and the reader go by these."""
 
 import json
+import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -10,7 +11,8 @@ from shoal.text.fields import Json
 from shoal.text.parameters import OTHER_KEYS, PADDED, UNSETTLED, Kinds
 from shoal.text.parsing.rules import Rules, TooIntricate
 from shoal.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
-from shoal.text.parsing.values import MAX_KEYS
+from shoal.text.parsing.values import MAX_KEYS, range_of
+from shoal.text.ranges import Range
 from shoal.text.unions import Choice
 
 OWN_STEPS = 2000  # For each tool. Those that need more share one budget.
@@ -19,7 +21,8 @@ ANY = tuple(kinds([]))
 _KEYS_A_STEP = _CHARACTERS_A_STEP = 8
 _CHOICES = "anyOf", "oneOf"
 _OTHER_NAMES = {"str": "string", "int": "integer", "float": "number", "bool": "boolean"}
-_OTHER_NAMES |= {"list": "array", "dict": "object"}
+_OTHER_NAMES |= {"list": "array", "dict": "object", "none": "null", "optional": "null"}
+_BETWEEN_NAMES = re.compile(r"[,|]| or ")
 
 
 class Types(NamedTuple):
@@ -75,7 +78,9 @@ class _Keys(Document):
         return Types(found, [self._choice(case, [*own, OTHER_KEYS], open_keys) for case, own in pairs])
 
     def _choice(self, case: Case, keys: list[str], open_keys: list[str]) -> Choice:
-        named = {key: [constants(inner) for inner in self._values(case, key)] for key in keys}
+        values = {key: self._values(case, key) for key in keys}
+        named = {key: list(map(constants, values[key])) for key in keys}
+        ranges = {key: [range_of(each) for each in values[key] if "integer" in kinds(each)] for key in keys}
         self._rules.spend(sum(len(each.required) for each in case) // _KEYS_A_STEP)
         return Choice(
             open_keys,
@@ -86,6 +91,7 @@ class _Keys(Document):
                 for key, lists in named.items()
                 if lists and None not in lists
             },
+            {key: each for key, each in ranges.items() if each and Range(None, None) not in each},
         )
 
     def _spelled(self, constant: object) -> str:
@@ -102,9 +108,13 @@ class _Keys(Document):
 
     def _parse(self, schema: Schema) -> Keywords:
         """Some clients spell a type as Gemini or Python does."""
-        name = schema.get("type") if isinstance(schema, dict) else None
-        if isinstance(name, str) and (usual := _OTHER_NAMES.get(name.lower(), name.lower())) != name:
-            schema = schema | {"type": usual}
+        given = schema.get("type") if isinstance(schema, dict) else None
+        written = _BETWEEN_NAMES.split(given) if isinstance(given, str) else given
+        if isinstance(written, list):
+            names = [str(each).strip().lower() for each in written]
+            usual = [_OTHER_NAMES.get(name, name) for name in names]
+            if usual != written and names != ["optional"]:
+                schema = schema | {"type": usual}
         return super()._parse(schema)
 
     def _keywords(self, schema: Schema) -> Keywords:

@@ -1,11 +1,10 @@
 """JSON's numbers between bounds, as terminals. Bounds are compared digit by digit, so none is too large."""
 
-import math
 from collections.abc import Callable
 from decimal import Decimal
-from typing import NamedTuple
 
 from shoal.text.parsing.rules import Rules, Unsupported
+from shoal.text.ranges import Bound, Range
 
 MAX_DIGITS = 40
 MAX_RUN = 30  # Of zeros in a fraction under bounds, and of decimals before an exponent that has to come.
@@ -21,43 +20,7 @@ UNSIZED = rf"/-?{_PLAIN}{_EXPONENT}|-0(\.0+)?/"
 _MOST_WHOLE_DIGITS = 3  # Before an exponent, as in 532e-9, under a bound below 10.
 
 
-class Bound(NamedTuple):
-    value: Decimal
-    is_included: bool
-
-    def mirrored(self) -> "Bound":
-        return Bound(self.value.copy_negate(), self.is_included)
-
-    def shifted(self, places: int) -> "Bound":
-        sign, digits, exponent = self.value.as_tuple()  # Arithmetic would round it.
-        return Bound(Decimal((sign, digits, int(exponent) + places)), self.is_included)
-
-
 _ZERO = Bound(Decimal(0), True)
-
-
-class Range(NamedTuple):
-    low: Bound | None
-    high: Bound | None
-
-    @classmethod
-    def within(cls, lows: list[Bound], highs: list[Bound], is_integer: bool = False) -> "Range":
-        if is_integer:
-            lows = [_next_integer(bound) for bound in lows]
-            highs = [_next_integer(bound.mirrored()).mirrored() for bound in highs]
-        low = max(lows, key=lambda bound: (bound.value, not bound.is_included), default=None)
-        return cls(low, min(highs, default=None))
-
-    def holds(self, value: Decimal) -> bool:
-        point = Bound(value, True)
-        return not (Range(self.low, point).is_empty or Range(point, self.high).is_empty)
-
-    @property
-    def is_empty(self) -> bool:
-        low, high = self
-        if low is None or high is None:
-            return False
-        return low.value > high.value if low.is_included and high.is_included else low.value >= high.value
 
 
 def number(rules: Rules, within: Range, is_integer: bool) -> str:
@@ -96,10 +59,6 @@ def _decimals(rules: Rules, within: Range) -> str:
         shifted = Range(*(bound and bound.shifted(-more) for bound in within))
         forms.append(_sizes(rules, f"/[1-9][0-9]{{{more}}}{fraction}{_EXPONENT}/", shifted))
     return rules.both([rules.either(forms), rf"~/[0-9]+\.[0-9]*0{{{MAX_RUN}}}.*/"])
-
-
-def _next_integer(low: Bound) -> Bound:
-    return Bound(Decimal(math.ceil(low.value) if low.is_included else math.floor(low.value) + 1), True)
 
 
 def _sizes(rules: Rules, form: str, within: Range) -> str:

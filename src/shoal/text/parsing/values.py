@@ -11,11 +11,12 @@ import regex
 from msgspec import UNSET
 
 from shoal.text.parsing.multiples import common_step, multiples, step_in_grammar
-from shoal.text.parsing.numbers import UNSIZED, Bound, Range, number
+from shoal.text.parsing.numbers import UNSIZED, number
 from shoal.text.parsing.objects import Members, ObjectRule, Punctuation
 from shoal.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
 from shoal.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
 from shoal.text.parsing.strings import Strings
+from shoal.text.ranges import Bound, Range
 
 MAX_DEPTH = 100  # Of values in values. A recursive schema counts each of its parts once.
 MAX_KEYS = 2500  # That one object lists. A mask takes quadratic time.
