@@ -7,7 +7,7 @@ A model that had written none of this release ran all 351 at `13e6a516`, eightee
 | --- | --- |
 | The promise holds | 345, many of them [mended](#what-was-mended) |
 | It holds, unchanged, when it runs [with fewer others](#the-crowded-machine) | 5 |
-| A [known issue](../docs/known-issues.md) | 1 |
+| A [known issue](../README.md#known-issues) | 1 |
 | A regression, a loss or a wrong answer | 0 |
 
 The known issue is `burst_makes_deadlines_late`. Of 12,000 streams, about 11,000 got their 504 late, by up to 1.1 s. Its front ran for 7.4 s, and waited 12 s for a core.

@@ -55,7 +55,7 @@ That worker withheld 6 wrong results, and ran out of memory 3 times. All 576 rep
 The CPU computed a share of the calls, which was not measured.
 
 That worker's child also died three times with no signal from us. The likely cause is the noise: `pack_all` packs in place, and given random 64-bit values it overruns its buffer and aborts.
-Here that only ends the child. With `--device cuda` the same code runs in the worker itself, so it is a [known issue](../docs/known-issues.md).
+Here that only ends the child. With `--device cuda` the same code runs in the worker itself, so it is a [known issue](../README.md#known-issues).
 
 ## Granite with the Windows build (model-run, once each)
 

@@ -42,4 +42,4 @@ Over both sets, 68 of 75 replies under a schema were valid either way, with 65 r
 
 I had guessed from the first table that a required call could move too. It could not: Granite more often wrote a call in a format of its own.
 On 40 of those prompts the system message gave 39 valid calls. Ten other ways gave 18 to 35: before the user's words, in later system messages, in both, reworded, with an example, with the tools listed again, and with an assistant's turn that agrees.
-A 422 is worse than a second read, so that demand stays where it was, and [such a follow-up still loses its cache](../docs/known-issues.md#smaller-faults). A larger model may well heed it anywhere.
+A 422 is worse than a second read, so that demand stays where it was, and [such a follow-up still loses its cache](../README.md#known-issues). A larger model may well heed it anywhere.

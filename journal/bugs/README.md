@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says who found the bug, how it showed, its cause, its fix and its test. [Known issues](../../docs/known-issues.md) lists those that are still open.
+Each page says who found the bug, how it showed, its cause, its fix and its test. [Known issues](../../README.md#known-issues) lists those that are still open.
 
 ## Schemas, tools and chat templates
 
