@@ -70,7 +70,7 @@ def test_a_chat_lists_just_the_tokens_of_its_content(toy, body, text, content):
     listed = logprobs(request, answer_to(vocabulary, resolved, [*spelled(text), 0]), "content")
     assert [each["bytes"] for each in listed] == [[byte] for byte in content.encode()]
     assert lowest_revision(request, vocabulary.text) == (
-        9 if "tools" in body else 8 if JSON.keys() & body else 2
+        10 if "tools" in body else 8 if JSON.keys() & body else 2
     )
 
 

@@ -15,9 +15,9 @@ from tests.model.test_facts import held_to
 def test_the_text_that_is_checked_in_one_go_does_not_grow_with_the_value(monkeypatch):
     check, lengths = Validity.check, [0]
 
-    def measured(self, text, has_long_steps):
+    def measured(self, text, *how):
         lengths.append(len(text))
-        check(self, text, has_long_steps)
+        check(self, text, *how)
 
     def longest_after(items):
         script(monkeypatch, {json.dumps([1] * items): 60})

@@ -2,6 +2,7 @@ import pytest
 
 from shoal.front.jobs import clock
 from tests.front.jobs.clients import sdk
+from tests.front.scripted import until
 
 
 @pytest.fixture(autouse=True)
@@ -11,12 +12,18 @@ def unsynchronised(monkeypatch):
 
 
 @pytest.fixture
-async def here(rig):
+async def heard(rig):
+    """A front's first job waits for the others' time, which would use up a short deadline."""
+    await until(lambda: all(front._jobs.clock.is_sure.is_set() for front in rig.fronts))
+
+
+@pytest.fixture
+async def here(rig, heard):
     async with sdk(rig.urls[0]) as client:
         yield client
 
 
 @pytest.fixture
-async def there(rig):
+async def there(rig, heard):
     async with sdk(rig.urls[1]) as client:
         yield client

@@ -36,7 +36,8 @@ class CarriedSocket(Carried):
     def end(self) -> None:
         """Its listener, meter and holders all keep it, and a dispatcher hardly ever collects cycles."""
         listener, self._has_ended = self.listener, True
-        del self.listener, self.meter
+        del self.listener
+        vars(self).pop("meter", None)  # It has none until it is told to report.
         self.holders.clear()
         listener.on_close()
 
