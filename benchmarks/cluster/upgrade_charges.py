@@ -58,7 +58,7 @@ def _left_of(account: str, file: Path) -> str:
     """What that backup has of the account's request."""
     key = request_key(account, "id")
     value = backup.read(file, records.PREFIX + key)
-    if not value or not (bound := records._decode(value)).version:
+    if not value or not (bound := records.decode(value)).version:
         return "no bound id"
     if backup.read(file, _answer_key(key, bound.created_s)):
         return "an answer"
@@ -195,7 +195,7 @@ class Payers(Story):
             wrong += name.startswith(("job", "batch")) and charged[name] > price
             if charged[name] != price:
                 print(f"{name}, {when}: {charged[name] - price:+} of {price}; 0.3.1 counted {old}", end=" ")
-                print(f"and called {claimed} paid, with {left}; since then {cost.price}")
+                print(f"and left {left}; since then {cost.price}")
         print(dict(Counter(when for when, *_ in self._bills.values())), f"{wrong} miscounted since")
         assert not wrong
 

@@ -20,4 +20,11 @@ The count of paid tokens in old checkpoints is no longer read.
 **What is left.** A plain request whose id the old release never bound can have paid for work that it was not shown. The new release gets the same store and the same retry as if that request had never been sent. So any rule that spares it makes every new request free.
 
 **Tests.** `tests/front/ids/test_earlier_charges.py`: five cases failed without the fix. `benchmarks.cluster.upgrade_charges` now fails if a bound id, a job or a batch pays again.
+It had stopped working after a rename, which is mended. These runs had a real 0.3.1, on two crowded cores:
+
+| Store | Seed | Requests | Paid too much | Open at the stop, and tokens that were free | Of those, bound without a checkpoint |
+| --- | --- | --- | --- | --- | --- |
+| `store_uri` | 10 | 56 | 0 | 8, 240 | 2, for which 0.3.1 had charged 50 |
+| Three members | 3 | 29 | 0 | 8, 327 | 0 |
+
 The account that paid 14 to 17% too much in [the last checks](../last-checks-of-0.4.0.md) was not traced itself. That it had this cause is inferred.
