@@ -42,6 +42,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 
 - [The wire](wire.md)
 - [Where dispatchers sit, and how they choose](dispatchers.md)
+- [A layer's route follows its link](thin-links.md)
 - [Convoys for busy layers](convoys.md)
 - [One dispatch policy for any fleet](dispatch-rules.md)
 - [Platoons: fewer packets without a barrier](platoons.md)
@@ -67,6 +68,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 
 - [The engine as one step](engine.md), and [what a row costs it](engine-cost.md)
 - [One throttle on prompts](prompt-window.md)
+- [Admission judges by what users get](admission-by-outcome.md)
 - [One scheduler, and one draft a pass](one-scheduler.md)
 - [One budget, and a class for batch work](one-budget.md)
 - [The first token and the release buffer](release-buffer.md)
@@ -112,6 +114,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 
 - [Request ids](request-ids.md), and [binding an id after an engine takes it](binding-late.md)
 - [An id knows its body](ids-know-their-bodies.md)
+- [Deciding once which model and fleet a request means](deciding-once.md)
 - [Deadlines at a busy front](deadlines.md)
 - [One address, or one account, against everybody else](greed.md)
 - [Several fronts on one port](front-processes.md), [one fair queue](one-queue.md), and [what a handshake costs](handshakes.md)
@@ -128,6 +131,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 ### Tools and schemas
 
 - [Tools, schemas, scores and slow replies](apps.md)
+- [Revision 10 of replies](revision-10.md)
 - [Grammars in processes that can be lost](grammar-processes.md)
 - [The default length, and a budget for thinking](lengths-and-thinking.md)
 - [A constraint that leaves valid calls alone](valid-calls.md)

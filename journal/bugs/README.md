@@ -54,6 +54,22 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A bare opener passed as an empty answer](a-bare-opener-passed-as-an-answer.md)
 - [A stop string with a backtick got 422](a-stop-string-with-a-backtick-got-422.md)
 - [A response echoed other tools than it was sent](a-response-echoed-other-tools.md)
+- [Keys of turns and blocks were passed over, so a failed result looked like a success](a-failed-result-looked-like-a-success.md)
+- [A leftover in config.json cut replies](a-leftover-token-cut-replies.md)
+- [A long number failed the sampler as it picked a tool's choice](a-long-number-failed-the-choice.md)
+- [A call with a tag missing swallowed an argument, came as text, or vanished](a-missing-tag-lost-a-call.md)
+- [A response's own output was refused as its next input](a-responses-output-was-refused-as-input.md)
+- [One chat with a slow template killed its front](a-slow-template-killed-its-front.md)
+- [A string between tags became a number](a-string-became-a-number.md)
+- [A word that ended like a tool's name failed a reply](a-word-passed-for-a-tools-name.md)
+- [After thinking, an answer lost its first indentation](an-answer-lost-its-first-indent.md)
+- [A postcode still became a number that its tool forbids](bounds-did-not-show-a-choice.md)
+- [DeepSeek V3.2's template opened the wrong turn, or none](deepseek-opened-the-wrong-turn.md)
+- [Earlier calls were garbled, rounded or refused](earlier-calls-were-garbled.md)
+- [An agent's system notes spoiled its cache](system-notes-spoiled-the-cache.md)
+- [The effort `none` thought hardest, and a model that never thinks refused `disabled`](the-effort-none-thought-hardest.md)
+- [Wide experts within the limit did not import](wide-experts-did-not-import.md)
+- [Words after a valid call failed its reply](words-after-a-call-failed-it.md)
 
 ## Request ids and stored answers
 
@@ -84,6 +100,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a coordinator's pause, two attempts paid for the same tokens](a-woken-front-paid-again.md)
 - [A retry computed and paid for its finished choices again](finished-choices-were-paid-again.md)
 - [Further choices paid for part of their prompt again](further-choices-paid-for-their-prompt.md)
+- [After an upgrade, a block with a `role` lost its request's id](a-block-with-a-role-lost-its-id.md)
 
 ## Jobs, files and batches
 
@@ -141,6 +158,15 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A running job's stream was silent where its account was overdrawn](an-overdraft-silenced-a-stream.md)
 - [Some ended jobs had no `Server-Timing`](ended-jobs-had-no-timing.md)
 - [After a pause, two fronts computed every line of a batch](two-fronts-ran-one-batch.md)
+- [A job ran and was charged after its client got 503 (partly open)](a-job-ran-after-its-503.md)
+- [A job whose id was lost never ended](a-job-with-a-lost-id-never-ended.md)
+- [A publish failed the rest of a batch whose lines named their version](a-publish-failed-a-pinned-batch.md)
+- [A replaced key's stream read a job that started later](a-replaced-key-read-a-later-job.md)
+- [A revoked key's waiting jobs ran once its account had a new key](a-revoked-keys-jobs-ran-later.md)
+- [Expired files stopped a running batch](expired-files-stopped-a-batch.md)
+- [One wrong clock ended jobs and hid files, in three ways](one-clock-ended-jobs-in-three-ways.md)
+- [The new budget of template steps failed a job that 0.4.0 had begun](the-step-budget-failed-a-begun-job.md)
+- [Waiting work reached open devices after its account was closed](waiting-work-ignored-closed-only.md)
 
 ## Deadlines, overload and limits at a front
 
@@ -190,6 +216,11 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a lost engine, a retry paid for its prompt again](a-lost-engine-charged-a-prompt-again.md)
 - [Echoes of a cached prompt filled the store](cached-echoes-filled-the-store.md)
 - [After an upgrade, a retry with a long decimal got a false 409](a-long-decimal-gave-a-false-409.md)
+- [A dead front's waiting prompts stayed on their account's limit](a-dead-front-kept-its-deposits.md)
+- [A whole reply that was refused after 45 s lost its cause](a-late-refusal-lost-its-cause.md)
+- [A revoked key let another site's page read a private cluster](a-revoked-key-opened-a-private-cluster.md)
+- [Counting tokens took a chat](counting-tokens-took-a-chat.md)
+- [Use was free beyond a full page, and still is after two days (partly open)](use-beyond-a-full-page-was-free.md)
 
 ## Streams, errors and clients
 
@@ -250,6 +281,14 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An absent engine was taken to hold any context of a later version](an-absent-engine-held-any-context.md)
 - [Memory was shared, but given out by version](memory-was-shared-but-given-out-by-version.md)
 - [The line gave false waits and causes](the-line-gave-false-waits-and-causes.md)
+- [A full fleet refused nobody, and its replies stood still](a-full-fleet-refused-nobody.md)
+- [After an outage, an idle fleet refused prompts](a-past-outage-refused-prompts.md)
+- [A slow spell that was over refused requests for ever](a-past-slow-spell-refused-for-ever.md)
+- [A warm cache stopped all batch work](a-warm-cache-stopped-all-batch-work.md)
+- [An overloaded fleet read prompts and finished none](overload-wasted-all-work.md)
+- [Many questions about one document froze an engine](questions-on-one-document-froze-an-engine.md)
+- [Replies with `logprobs` froze the engine that took them over](scored-replies-froze-their-next-engine.md)
+- [Short prompts starved a long one at the trunk](shares-held-in-only-one-queue.md)
 
 ## Dispatchers
 
@@ -267,6 +306,16 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A dispatcher that reported late had its jobs sent to the standby too](late-reports-doubled-jobs.md)
 - [A dispatcher kept every retired version's check keys in memory](retired-keys-stayed-in-memory.md)
 - [Folders in shared memory stopped a dispatcher](folders-in-shared-memory-stopped-a-dispatcher.md)
+- [A carrier that hung at its start took every device](a-carrier-hung-at-its-start.md)
+- [The move to carriers dropped every holder](a-move-dropped-every-holder.md)
+- [One thin link slowed the whole fleet](a-thin-link-slowed-the-fleet.md)
+- [An unbriefed child left a traceback](an-unbriefed-child-left-a-traceback.md)
+- [Bad requests filled the log](bad-requests-filled-the-log.md)
+- [Cycles kept what had ended](cycles-kept-ended-connections.md)
+- [A turn's messages killed a carrier](large-turns-killed-carriers.md)
+- [Replies starved prompts at the devices](replies-starved-prompts-at-devices.md)
+- [Slow calls put a fleet on probation](slow-calls-put-a-fleet-on-probation.md)
+- [Work that was sent again lost its rank](work-sent-again-lost-its-rank.md)
 
 ## Publishing, rollouts and the market
 
@@ -344,6 +393,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A download that broke off cost a device its slice](a-broken-download-cost-a-slice.md)
 - [A full disk cost a worker its serving slice](a-full-disk-cost-a-serving-slice.md)
 - [A device kept asking coordinators beyond a cut](a-device-kept-asking-beyond-a-cut.md)
+- [A closed chat followed another chat's choice of model](a-closed-chat-followed-another-chats-model.md)
+- [A link destroyed the key that worked](a-link-destroyed-the-key-that-worked.md)
+- [A link's key came back after it was removed](a-links-key-came-back.md)
+- [A proxy on loopback carried the owner's key to another machine's cluster](a-local-proxy-carried-the-key-away.md)
 
 ## Credit and receipts
 
@@ -368,6 +421,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A receipt without a result went unpaid once its version had retired](a-receipt-outlived-its-slices.md)
 - [Drafts of unstored credit were left for good](drafts-of-credit-were-left.md)
 - [Work that had fed a token could go unpaid after a crash](work-that-fed-a-token-went-unpaid.md)
+- [A worker that had changed its fleet never claimed some receipts](a-moved-worker-could-not-claim.md)
+- [Calls go unpaid after a lost disk and a new secret (open)](anchors-on-one-disk.md)
+- [Needless claims after an overload](needless-claims-after-an-overload.md)
+- [One damaged record of the ledger loses confirmed credit](one-damaged-record-loses-credit.md)
 
 ## The store
 
@@ -404,6 +461,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The status allowed a stop that ended the store](the-status-missed-a-cut-between-secondaries.md)
 - [A disk from before a restore never caught up](a-disk-from-before-a-restore-stayed-out.md)
 - [The survivor of a forced start never stopped for the next start](a-forced-survivor-never-stopped-again.md)
+- [One damaged record failed every chat, and nothing said so](a-damaged-record-stopped-the-leader-unsaid.md)
+- [After a forced start among three fleets, nothing could be revoked, and a rotation left no key](a-forced-fleet-confirmed-nothing.md)
 
 ## Backups and restores
 
@@ -449,6 +508,20 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Old deletes kept a coordinator unready after a restore](old-deletes-kept-a-restored-coordinator-unready.md)
 - [After two restores, a ban had no effect](a-second-restore-lost-the-order-of-bans.md)
 - [After a restore, a rotated key failed its account's jobs](a-restore-made-a-rotation-a-revocation.md)
+- [A large repair in MongoDB never ended](a-large-repair-in-mongodb-never-ended.md)
+- [A repair dropped a sound WAL](a-repair-dropped-a-sound-wal.md)
+- [A repair forgot an account's recent use](a-repair-forgot-recent-use.md)
+- [A repair ignored a backup that had the lost writes](a-repair-ignored-a-newer-backup.md)
+- [A repair revived a volunteer's key that the operator had ended](a-repair-revived-a-volunteers-ended-key.md)
+- [A restore straight after an upgrade revived a revoked key](a-restore-after-an-upgrade-revived-a-key.md)
+- [After a restore, a batch gave other answers with the model unchanged](a-restore-changed-a-batchs-answers.md)
+- [A restore charged for a batch that it had forgotten](a-restore-charged-a-forgotten-batch.md)
+- [A restore opened an account that was for closed fleets only](a-restore-opened-a-closed-only-account.md)
+- [A restore did not wait for a coordinator that was away at the backup](a-restore-overlooked-an-absent-folder.md)
+- [A restore brought back a pause of jobs](a-restore-paused-jobs-unsaid.md)
+- [After a restore under a slow clock, a lost lift outranked a new ban](a-slow-clock-let-a-lost-lift-outrank-a-ban.md)
+- [Deleted results took their room again after a restore](deleted-results-took-room-after-a-restore.md)
+- [Reinstating many accounts held up the last coordinator to start](reinstating-held-up-the-last-coordinator.md)
 
 ## Leaders, coordinators and bans
 
@@ -464,6 +537,28 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The lead went to a cut-off coordinator, or round for ever](the-lead-moved-for-the-worse.md)
 - [Two cuts moved no lead](cuts-that-move-no-lead.md)
 - [A coordinator without a front had no alerts](a-coordinator-without-a-front-had-no-alerts.md)
+
+## Fleets
+
+- [A forgotten fleet returned without its model](a-forgotten-fleet-returned-without-its-model.md)
+- [A listed name got another model](a-listed-name-got-another-model.md)
+- [A live worker joined a trial](a-live-worker-joined-a-trial.md)
+- [A misspelled closed model reached strangers](a-misspelled-closed-model-reached-strangers.md)
+- [A moved coordinator took all its old fleet's devices](a-moved-coordinator-took-all-devices.md)
+- [A publish replaced another fleet's model](a-publish-replaced-another-fleets-model.md)
+- [A repeated POST lost its job's place](a-repeated-post-lost-its-place.md)
+- [A returning fleet stranded its jobs](a-returning-fleet-stranded-jobs.md)
+- [A stand-in failed jobs that it could not run](a-stand-in-failed-jobs-that-it-could-not-run.md)
+- [A waiting job was answered by another model](a-waiting-job-got-another-model.md)
+- [A request for a whole URL was not forwarded](a-whole-url-was-not-forwarded.md)
+- [Devices never left a lost or closed fleet](devices-never-left-a-lost-or-closed-fleet.md)
+- [Tokens from another fleet were miscounted](far-tokens-were-miscounted.md)
+- [`shoal init` could open a closed fleet](init-opened-a-closed-fleet.md)
+- [Live requests reached a trial](live-requests-reached-a-trial.md)
+- [Jobs of 0.3.1 had no fleet](old-jobs-had-no-fleet.md)
+- [One POST made a job in two fleets](one-post-made-two-jobs.md)
+- [Stopping one of `shoal up`'s two models stopped both](stopping-one-of-two-models-stopped-both.md)
+- [Waits on another fleet had no limit](waits-on-another-fleet-had-no-limit.md)
 
 ## Secrets, certificates and set-up
 
@@ -523,6 +618,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A second run of the upgrade ended a good admin key](a-second-run-ended-the-admin-key.md)
 - [After a restore, going back to 0.3.0 ran a cancelled job](going-back-revived-what-a-restore-had-ended.md)
 - [After going back to 0.3.0, an open chat refused its own coordinators](going-back-ended-failover-on-loopback.md)
+- [A paused 0.2.0 could still log in during the fence's gap (partly open)](a-cut-off-release-could-log-in.md)
+- [An old import with wrong weights was kept](an-old-import-kept-wrong-weights.md)
+- [An upgrade from before 0.4 charged open requests twice](an-upgrade-charged-open-requests-twice.md)
+- [Going back left two files that did harm](going-back-left-files-that-did-harm.md)
 
 ## Tests and benchmarks
 
