@@ -213,6 +213,7 @@ Throwaway code that decided something before the product was built. Only its fin
 - [The check on crowded cores](slow-starts.md), and [how near its runs come to failing](margins-of-the-checks.md)
 - [Checks of 0.3.0](checks-of-0.3.0.md), and [its last checks](last-checks-of-0.3.0.md)
 - [The last checks of 0.4.0](last-checks-of-0.4.0.md): the promises, upgrades, and two SDKs across three regions
+- [The testers of 0.4.1](checks-of-0.4.1.md)
 - [What the fixes of 0.3.1 cost](cost-of-0.3.1.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [Records of clients under faults, for 0.3.1](records-of-0.3.1.md), and [for 0.4.0](records-of-0.4.0.md)

@@ -1,0 +1,42 @@
+# The testers of 0.4.1
+
+All were models, and none had written what it tried. They ran the real programs on a shared machine, whose load was often two to four times its 32 cores. Each find has its page in [the bugs](bugs/README.md).
+
+## On 0.4.0
+
+| Part | New bugs | What held |
+| --- | --- | --- |
+| A record of clients under faults, checked against the promises | 5 | About 80 faults in five runs, with SQLite, members, two models, a closed fleet, reached limits, restores and repairs. About 6,100 replies equalled the reference, and 2,200 accounts paid exactly. The restores had current backups, and the repairs met no damage. The first run's alarms of time were not traced, and its record is gone |
+| Clients, jobs and pages | 3 | 675 answers through kills, freezes and full disks; 196 batches with short deadlines; 400 uploads |
+| The operator's tools | 6 | 20 random histories of backups, restores, repairs and rotations. A front's crash at a start did not recur in 26 starts |
+
+## On the fixes
+
+| Part | Bugs | Made by the fixes | What held |
+| --- | --- | --- | --- |
+| Upgrade, clocks and keys | 3 | 0 | Upgrading a real 0.4.0, declining, going back and upgrading again, in each kind of store |
+| Workers and pages | 6 | 1 | Each chat's model through an upgrade; an invitation behind three bad keys |
+| Replies | 5 | 4 | No second answer for 2,000 fuzzed bodies across real upgrades; 216 tool loops of six libraries. Granite gave 422 to the same 8 of 360 requests as under 0.4.0 |
+| Repairs | 7 | 3 | A repair in MongoDB that was killed twice; a batch's line under its shown id |
+| Fleets | 5 | 0 | Three fleets with publishes in an outage; dropped connections; an upgrade with two fleets and 0.4.0's workers |
+| Dispatchers | 1 | 1 | 809 exact replies and 81,385 calls with one fate each, through 30 faults |
+
+Most of the bugs that the fixes did not make were the same mistake with another trigger. Two fixes of one commit cancelled each other: see [waiting work](bugs/waiting-work-ignored-closed-only.md).
+
+## Runs that failed, and were not traced
+
+- The dispatchers' tester's recorded run (seed 77131) had 7 of 415 polls of `/readyz` fail, mostly for want of a leader, and two replies without `cached_tokens`. Other clusters shared its cores.
+- One black-box run of `nodes` had a bystander take 8.06 s, where 8 are allowed, on crowded cores.
+- One of `carriers` logged a traceback, whose [likely cause](bugs/an-unbriefed-child-left-a-traceback.md) is mended, and gave a 429 with no fault behind it.
+
+## Changed tests
+
+A tester who had not written the change read each. All are as strict as before, but for these:
+
+| Test | Verdict |
+| --- | --- |
+| `test_probation`: late newcomers | Less strict on purpose: it had demanded that lateness alone brings probation, which was the bug. New ids that stall and stay connected now bring none |
+| `jobs/test_upgrades`: a begun job is named just if it would fail | Weaker in one row. A job of revision 9 with tools is named though the toy could finish it, since the upgrade has no model |
+| `fleets/test_ids`: a job from before there were fleets | One assertion had demanded a tester's bug, and is reversed |
+| `accounts/test_histories` | Laxer at first: a last recount hid any lost sum of a batch |
+| `test_lone_clock`: an old process ends no new job | Its trigger went with the code that could fail it |
