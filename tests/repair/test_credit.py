@@ -196,3 +196,24 @@ async def test_a_store_that_went_back_to_any_write_and_a_backup_of_any_other_cou
         await writer.commit()
         await Folder(own).fold(0, "")
         assert Counter(await Balances(own).page()) == ledger.earned
+
+
+def test_a_damaged_twin_stops_no_fold_and_never_comes_back_stale(site):
+    def earn():
+        async def work(store):
+            ledger.store = store
+            await ledger.work()
+            await Folder(store).fold(0, "")
+
+        site.use(work)
+        assert Counter(site.use(lambda store: Balances(store).page())) == ledger.earned
+
+    ledger = Ledger()
+    earn()
+    site.back_up()
+    shards = [key for key in site.values() if key.startswith(records.SHARDS)]
+    site.damage(*map(records.twin_of, shards))
+    earn()
+    site.repair()
+    values = site.values()
+    assert shards and all(values[records.twin_of(key)] == values[key] for key in shards)

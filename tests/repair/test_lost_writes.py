@@ -157,6 +157,27 @@ def test_a_backup_of_a_later_store_is_not_passed_over(lone):
     assert refused.exit_code and "restore it" in refused.output
 
 
+def test_a_backup_from_before_a_restore_brings_back_no_use_and_no_job(lone):
+    def use(account, minute):
+        reading = Reading(account, 0, minute, minute, b"id", {0: Cost(tokens=81)})
+        lone.use(lambda store: use_records.make_sure_of(store, [reading]))
+
+    lone.back_up()
+    earlier = lone.backup.rename(lone.folder / "earlier")
+    job = {"jobs/head/batch/ada/1": b"open", "jobs/active/batch/ada/1/n": b""}
+    lone.put(job | {"jobs/head/file/ada/1": b"file"})
+    use("ada", 1)
+    use("bob", 1)
+    lone.back_up()
+    assert shoal_store("restore", earlier, "--replace", "--yes", "--config", lone.config).exit_code == 0
+    use("ada", 2)
+    crash(lone, random.Random(0), 0, 3)
+    wal_of(lone).write_bytes(b"")
+    assert "no credit, use or job" in lone.repair("--yes")
+    assert {name: each["tokens"] for name, each in lone.use(use_records.read_all).items()} == {"ada": 81}
+    assert {key for key in lone.values() if key.startswith("jobs/")} == {"jobs/head/file/ada/1"}
+
+
 def test_a_restore_brings_back_no_pause_of_jobs(lone):
     lone.put({pausing.KEY: b"paused", "request/1": b"one"})
     lone.back_up()

@@ -35,6 +35,7 @@ from shoal.ledger.records import (
 )
 from shoal.store import holds
 from shoal.store.base import MAX_VALUE_BYTES, Record, Store, StoreAway, scan_all
+from shoal.store.sound import passing_damage
 
 log = logging.getLogger(__name__)
 
@@ -245,7 +246,8 @@ async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devic
         return added.value if added and _serial_of(twin) < _serial_of(added) else None
 
     added = await update(store, key := records.shard_key(index), add)
-    await update(store, records.twin_of(key), copy)
+    with passing_damage():  # It stays damaged, so no repair takes it for a current one.
+        await update(store, records.twin_of(key), copy)
 
 
 class _Serial(records.Stored):

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import msgspec
 
+from shoal.front.accounts import use_records
+from shoal.front.jobs import storage as jobs
 from shoal.ledger import attestations
 from shoal.ledger import records as ledger
 from shoal.repair.damage import is_later
@@ -21,6 +23,12 @@ def is_of_ledger(key: str) -> bool:
     return key.startswith(ledger.PREFIX) and not key.startswith((ledger.BATCHES, attestations.PREFIX))
 
 
+def _may_be_redone(key: str) -> bool:
+    """A restore may have forgotten such work, and its retry has paid or run in its place."""
+    is_job = key.startswith((jobs.HEADS, jobs.QUEUE_ENTRIES)) and not key.startswith(f"{jobs.HEADS}file/")
+    return is_job or key.startswith((use_records.PAGES, use_records.TOTALS))
+
+
 async def fill(mending: Mending, file: Path, is_ahead: bool) -> None:
     """`is_ahead` if the backup's identity has counted further than the store's."""
     damage, editions = mending.damage, await mending.editions()
@@ -28,6 +36,8 @@ async def fill(mending: Mending, file: Path, is_ahead: bool) -> None:
     for key, copy in backup.records_in(file, "", prefix_end("")):
         kind = kind_of(key)
         if key == identity.KEY or kind.is_passing or (order < 0 and key.startswith(ledger.BATCHES)):
+            continue
+        if not mending.history and _may_be_redone(key):
             continue
         if is_of_ledger(key) and order:
             is_taken = order > 0

@@ -157,6 +157,10 @@ async def _answers_clock(mending: Mending, key: str) -> bytes:
     return b"%f" % last_s
 
 
+async def _twin(mending: Mending, key: str) -> bytes | None:
+    return await mending.get(ledger.SHARDS + key.removeprefix(ledger.TWINS))
+
+
 async def _leader(mending: Mending, key: str) -> bytes:
     return election.leapt(election.VACANT)
 
@@ -226,7 +230,7 @@ KINDS = (
     Kind(attestations.PREFIX, _deed, is_logged=True),
     *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
     *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS)),
-    Kind(ledger.TWINS, _dropped()),
+    Kind(ledger.TWINS, _twin),
     Kind(identity.KEY, None, lasts=True),
     Kind(election.KEY, _leader, lasts=True),
     Kind(watermark.PREFIX, _count, is_passing=True),

@@ -40,7 +40,7 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
             damage.records.setdefault(key, Remains())
     for key, remains in damage.records.items():
         copy = file and dict(backup.records_in(file, key, key)).get(key)
-        if copy and remains.prove(key, copy):
+        if copy and remains.prove(key, copy) and not key.startswith(ledger.TWINS):  # Folds have passed it by.
             mending.changes[key] = copy
             mending.tell(key, "the backup had this very record")
         elif kind_of(key) is UNKNOWN:
@@ -89,7 +89,7 @@ async def _take_backup(mending: Mending, file: Path, own: StoreIdentity | None, 
     if mending.history:
         await _note_vanished(mending, file)
     elif damage.records or damage.voids_promises:
-        taken = "no credit, and only absent records" if mending.taken else "only exact copies"
+        taken = "only absent records, and no credit, use or job" if mending.taken else "only exact copies"
         mending.report.append(f"{file} is of another history of the store, so it gave {taken}.")
 
 
