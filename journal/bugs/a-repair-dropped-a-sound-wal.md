@@ -20,6 +20,6 @@ A connection now counts the commits read-only before it opens the file for writi
 
 **Failed tries.** Applying a frame at its damaged page number cost six records in one seed.
 
-**What remains.** Damage to the WAL's very last frame loses that commit, and the repair asks.
+**What remained** was the very last frame, and [whole sectors](a-bad-sector-of-the-wal-lost-sound-records.md).
 
 **A gap in the fix,** found by a model-run tester: one bad sector at the start took the header and the first frame's salt, so no frame seemed to belong to the WAL. The salt now comes from the first frame whose checksum follows from the one before. `test_so_is_what_follows_a_bad_first_sector` shows it.

@@ -5,6 +5,7 @@ import contextlib
 import random
 import shutil
 import sqlite3
+from collections import Counter
 
 import msgspec
 import pytest
@@ -13,9 +14,13 @@ from shoal.front.accounts import use_records
 from shoal.front.charges import Cost, Reading
 from shoal.front.jobs import pausing
 from shoal.ledger import records as ledger
+from shoal.ledger.balances import Balances
+from shoal.ledger.folding import Folder
+from shoal.ledger.writer import CreditWriter
 from shoal.repair.pages import PAGE_BYTES
 from shoal.store import backup, identity, sqlite_file
 from shoal.store.base import upsert
+from tests.repair.test_credit import Ledger
 from tests.repair.test_kinds import BOUND, encode
 from tests.store.endings.test_copies import no_flushes  # noqa: F401
 from tests.store.test_backup import shoal_store
@@ -57,6 +62,9 @@ def harm(path, rng, how):
         case "zeros":
             size = min(rng.choice([512, 4096, 40_000]), len(data) - at)
             data[at : at + size] = bytes(size)
+        case "sector" | "block":
+            size = 512 if how == "sector" else 4096
+            data[at - at % size : at - at % size + size] = bytes(min(size, len(data) - at + at % size))
         case "tail":
             del data[max(at, 1) :]
     path.write_bytes(data)
@@ -72,12 +80,12 @@ def kept_of(site, confirmed):
     return {key for key, value in confirmed.items() if values.get(key) == value}
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", range(80))
 def test_a_repair_keeps_all_of_the_backup_and_no_id_becomes_unused_unsaid(lone, seed):
-    rng = random.Random(seed)
+    rng, ways = random.Random(seed), ["bit", "zeros", "tail"] if seed < 60 else ["sector", "block"]
     confirmed = crash(lone, rng, 60, 30, backup_after=rng.randrange(30))
     for _ in range(rng.randint(1, 3)):
-        harm(rng.choice([lone.file, wal_of(lone)]), rng, rng.choice(["bit", "zeros", "tail"]))
+        harm(rng.choice([lone.file, wal_of(lone)]), rng, rng.choice(ways))
     said = lone.repair("--yes")
     kept = kept_of(lone, confirmed)
     assert {key for key, _ in backup.records_in(lone.backup, "", "~")} - {identity.KEY} <= kept
@@ -96,6 +104,74 @@ def test_a_flipped_bit_in_the_wal_costs_at_most_one_record(lone, seed):
         sqlite_file.connect(lone.file).close()
     lone.repair("--yes")
     assert len(confirmed.keys() - kept_of(lone, confirmed)) <= 1
+
+
+@pytest.mark.parametrize("at", [0, 7, 9, 17, 24 + 2000])
+def test_so_does_one_in_its_last_frame(lone, at):
+    confirmed, data = crash(lone, random.Random(0), 20, 20), bytearray(wal_of(lone).read_bytes())
+    data[at - FRAME_BYTES] ^= 1
+    wal_of(lone).write_bytes(data)
+    assert "can void two promises" not in (said := lone.repair("--yes"))
+    assert all(key in said for key in confirmed.keys() - kept_of(lone, confirmed))
+
+
+def test_a_commit_that_a_crash_has_torn_is_no_damage(lone):
+    confirmed = crash(lone, random.Random(0), 20, 20)
+    count = sqlite_file.files(lone.file)[3]
+    noted = count.read_bytes()
+    with contextlib.closing(sqlite_file.connect(lone.file)) as db:
+        db.execute("BEGIN")
+        db.execute("DELETE FROM records2")
+        sqlite_file.commit(db, lone.file)
+        files = {path: path.read_bytes() for path in (lone.file, wal_of(lone))}
+    files[wal_of(lone)] = files[wal_of(lone)][:-PAGE_BYTES] + b"\xff" * PAGE_BYTES
+    for path, data in (files | {count: noted}).items():
+        path.write_bytes(data)
+    assert "has no damage" in lone.repair() and kept_of(lone, confirmed) == confirmed.keys()
+
+
+def test_a_record_that_is_damaged_after_a_gap_is_named(lone):
+    confirmed, data = crash(lone, random.Random(1), 20, 40), bytearray(wal_of(lone).read_bytes())
+    key = next(key for key in list(confirmed)[30:] if key.startswith("request/"))
+    data[32 + 24 + 2000] ^= 1
+    wal_of(lone).write_bytes(data.replace(row := key.encode() + confirmed[key][:9], row[:-1] + b"\xc1"))
+    assert key in lone.repair("--yes") and lone.values()[key] == b"lost"
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_bad_sector_or_block_of_the_wal_costs_at_most_one_commit_and_counts_no_credit_twice(lone, seed):
+    async def write(store):
+        credit.store, credit.folder = store, Folder(store)
+        for step in range(12):
+            await store.put_if_absent(*(record := new_record(rng)))
+            confirmed.update([record])
+            await upsert(store, "account/ada", lambda _, step=step: b'{"step": %d}' % step)
+            await credit.work()
+            if step % 4 == 3:
+                await credit.fold(120)
+        shutil.copytree(lone.settings.dir, lone.folder / "crashed", ignore=shutil.ignore_patterns("*-shm"))
+
+    async def claim_again(store):
+        writer = CreditWriter(store)
+        for call in credit.calls:
+            writer.credit(*call)
+        await writer.commit()
+        await Folder(store).fold(0, "")
+
+    def totals():
+        return Counter(lone.use(lambda store: Balances(store).page()))
+
+    rng, credit, confirmed = random.Random(seed), Ledger(), {}
+    lone.use(write)
+    shutil.copytree(lone.folder / "crashed", lone.settings.dir, dirs_exist_ok=True)
+    harm(wal_of(lone), rng, ["sector", "block"][seed % 2])
+    said = lone.repair("--yes")
+    lost = confirmed.keys() - kept_of(lone, confirmed)
+    assert len(lost) <= 1 and ("can void two promises" in said or all(key in said for key in lost))
+    assert lone.values()["account/ada"] == b'{"step": 11}' or "account/ada" in said
+    assert (credit.earned - totals()).total() <= credit.earned.total() // 12
+    lone.use(claim_again)
+    assert totals() <= credit.earned
 
 
 def test_what_follows_a_gap_in_the_wal_is_kept(lone):

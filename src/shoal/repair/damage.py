@@ -29,6 +29,7 @@ class Remains:
 class Damage:
     records: dict[str, Remains] = field(default_factory=dict)
     mislaid: dict[str, Record] = field(default_factory=dict)  # Sound, but under a damaged key.
+    outdated: list[str] = field(default_factory=list)  # Sound, but a later write of each is lost.
     has_unnamed: bool = False  # Records may be gone together with every trace of their keys.
     is_fenced: bool = True  # It tells the format, if the identity is lost.
     lost_writes: int = 0  # The last that were confirmed.

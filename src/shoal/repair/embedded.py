@@ -9,17 +9,16 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from shoal.cluster.state import KEYS_ENDED_KEY
 from shoal.cluster.stores import EMBEDDED_NAME
 from shoal.config.settings import Settings
 from shoal.deploy import replacing
 from shoal.errors import BadInput
-from shoal.repair.damage import Damage, is_later
-from shoal.repair.filling import is_of_ledger
+from shoal.repair import gaps
+from shoal.repair.damage import Damage
 from shoal.repair.pages import Pages
 from shoal.repair.plan import plan
 from shoal.repair.salvage import lost_writes, salvage
-from shoal.repair.wal import Wal
+from shoal.repair.wal import Frame, Wal
 from shoal.store import backup, checksums, drafts, formats, identity, sqlite_file
 from shoal.store.base import Record, closing
 from shoal.store.sqlite import SqliteStore
@@ -90,28 +89,26 @@ def _salvage(store: Path, copy: Path, db: sqlite3.Connection) -> Damage:
         path = Path(f"{store}-wal")
         wal = Wal(stack.enter_context(path.open("rb")) if path.exists() else io.BytesIO())
         target.writelines(Pages(source.fileno()).as_far_as_readable())
-        wal.apply(wal.unbroken, target)
-        lost = lost_writes(Pages(target.fileno()), confirmed)
+        applied: list[Frame] = []
         # Unless writes are missing, what follows a damaged frame is of a commit that a crash has torn.
-        if lost != 0 and len(wal.damaged) == 1:  # It costs no more than a damaged page of the file.
-            wal.apply(wal.committed, target)
-            return salvage(Pages(target.fileno()), confirmed, keep)
+        for frames in wal.unbroken, wal.committed, wal.written:
+            if sum(not frame.is_sound for frame in frames) > 1 or (frames and not frames[-1].pages):
+                break  # One costs no more than a damaged page of the file.
+            wal.apply(frames[len(applied) :], target)
+            applied, lost = frames, lost_writes(Pages(target.fileno()), confirmed)
+            if lost == 0:
+                break
         damage = salvage(Pages(target.fileno()), confirmed, keep)
         # Every commit writes the count. So if that is lost, the WAL gave none of those that it had.
         damage.has_unnamed |= lost is None and confirmed > 0 and sqlite_file.exists(path)
-        if lost != 0 and wal.damaged:
-            wal.apply(wal.committed, target)
-            keep_later = partial(_put_if_later, db, damage)
-            salvage(Pages(target.fileno()), confirmed, keep_later, needs_checksums=True)
+        if lost != 0 and (rest := wal.written[len(applied) :]):
+            gaps.go_past(wal, rest, target, confirmed, damage, partial(_get, db), keep)
         return damage
 
 
-def _put_if_later(db: sqlite3.Connection, damage: Damage, key: str, record: Record) -> None:
-    """For what follows a gap in the WAL, which may hide the changes to others that came with it."""
-    editions = db.execute(f"SELECT revision FROM {formats.TABLE} WHERE key = ?", [key]).fetchall()
-    is_news = key not in damage.records and all(is_later(record.edition, own) for (own,) in editions)
-    if is_news and not (is_of_ledger(key) or key == KEYS_ENDED_KEY):
-        _put(db, key, record)
+def _get(db: sqlite3.Connection, key: str) -> Record | None:
+    row = db.execute(f"SELECT value, revision FROM {formats.TABLE} WHERE key = ?", [key]).fetchone()
+    return Record(*row) if row else None
 
 
 def _put(db: sqlite3.Connection, key: str, record: Record) -> None:

@@ -42,6 +42,11 @@ class Pages:
                 visited.add(item)
                 waiting += reversed(self._contents(item, kinds))
 
+    def cells_of(self, number: int) -> list[Cell]:
+        """Of one page, in whichever tree."""
+        kinds = INDEX_BRANCH, INDEX_LEAF, TABLE_LEAF
+        return [each for each in self._contents(number, kinds) if isinstance(each, Cell)]
+
     def every_row(self) -> Iterator[Cell]:
         """Also those that no tree leads to any more, whether by damage or by a delete."""
         for page in filter(None, map(self._page, range(2, self._count + 1))):

@@ -55,6 +55,8 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
     await credit.mend(mending)
     await count_pages(mending)
     _mend_identity(mending, own, seen, likely)
+    for key in sorted(set(damage.outdated) - mending.taken):
+        mending.tell(key, "its last write is lost, so it is as it was before")
     for key in sorted(mending.lost - mending.told):
         mending.tell(key, "mended, and nothing is lost")
     return mending
