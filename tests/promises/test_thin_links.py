@@ -56,6 +56,19 @@ def test_work_leaves_a_thin_link_and_returns_to_a_mended_one(rig):
     assert not answers(rig, 2)[1]
 
 
+def test_work_returns_as_soon_as_the_starvation_that_made_echoes_late_is_over(rig):
+    primary = narrow(rig.station)
+    starvation = primary.dispatcher.load.starvation
+    answers(rig, 1)
+    primary.answer_s, starvation.grade = 0.025, 1
+    rig.stations[rig.names[1]].dispatcher.load.starvation.grade = 1
+    answers(rig, 4)
+    assert not answers(rig, 1)[0]
+    primary.answer_s, starvation.grade = 0.0, 0
+    answers(rig, 1)
+    assert not answers(rig, 2)[1]
+
+
 @pytest.mark.parametrize("cause", ["pauses", "a full core", "slow devices"])
 def test_other_delays_move_nothing(rig, cause):
     primary = narrow(rig.station)

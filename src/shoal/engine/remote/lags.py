@@ -30,6 +30,10 @@ class Lag:
     def on_echo(self, trip_s: float) -> None:
         self._trip_s = min(self._trip_s, trip_s)
 
+    def forgive(self) -> None:
+        """The dispatcher's own lack of CPU may have made them late, and that is over."""
+        self._late, self._avoided, self._next_avoided = 0, 0, AVOIDED_ECHOES[0]
+
     def review(self, tolerated_s: float) -> None:
         """Once a round. Echoes that come together after a pause count as one."""
         trip_s, self._trip_s = self._trip_s, inf

@@ -119,6 +119,8 @@ class Routes:
         self._take(peer, health.cells)
         if peer.starvation != health.starvation:
             peer.starvation = health.starvation
+            if not peer.starvation:
+                peer.lag.forgive()
             self.changed()
 
     def _take(self, peer: Peer, cells: list[CellHealth]) -> None:
