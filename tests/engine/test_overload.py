@@ -47,6 +47,21 @@ class LateChecks(Fleet):
             self.owed[bundle] = owed
 
 
+class FarDevices(Fleet):
+    """Each answer takes half a second, however many there are."""
+
+    def __init__(self):
+        self._due_at = {}
+        super().__init__()
+        self.health |= {"reply_s": 0.5, "unit_s": 0.5}
+
+    def _answer(self, bundle, owed):
+        if self._due_at.setdefault((bundle, isinstance(owed, Rows)), self.now + 0.5) <= self.now:
+            super()._answer(bundle, owed)
+        else:
+            self.owed[bundle] = owed
+
+
 def offer(fleet, per_s, seconds, timeout_s, make):
     """Each is stopped at its deadline, as by its front."""
     replies, stopped = [], 0
@@ -75,6 +90,30 @@ def test_checks_that_are_only_late_get_no_short_reply_refused():
     fleet = LateChecks()
     replies = offer(fleet, 10, 30, 20.0, lambda: ask(fleet, 2, 20.0, max_tokens=2))
     assert all(reply.done for reply in replies) and fleet.metric("refusals_total") == 0
+
+
+@pytest.mark.parametrize("reported_per_s", [100.0, 10_000.0])
+def test_round_trips_of_other_prompts_are_not_taken_for_load(reported_per_s):
+    fleet = FarDevices()
+    fleet.health["rows_per_s"] = reported_per_s
+    alone_s = fleet.finish(ask(fleet, 60)).heard_at[-1]
+    replies = offer(fleet, 2, 15, 1.3 * alone_s, lambda: ask(fleet, 60, 1.3 * alone_s))
+    assert all(reply.done for reply in replies) and fleet.metric("refusals_total") == 0
+
+
+@pytest.mark.parametrize(("max_tokens", "timeout_s"), [(500, 4.0), (4, 4.0), (1, 3.0)])
+def test_deadlines_that_are_too_short_for_any_load_get_nobody_refused(max_tokens, timeout_s):
+    fleet, ordinary = FarDevices(), []
+    alone_s = fleet.finish(ask(fleet, 10, max_tokens=8)).heard_at[-1]
+
+    def both():
+        if fleet.rng.random() < 0.5:
+            ordinary.append(ask(fleet, 10, 1.4 * alone_s, max_tokens=8))
+        return ask(fleet, 2, timeout_s, max_tokens=max_tokens, account="bob")
+
+    offer(fleet, 3, 30, timeout_s, both)
+    assert fleet.metric("refusals_total") == 0
+    fleet.finish(*ordinary)
 
 
 @pytest.mark.parametrize("accounts", [1, 5])

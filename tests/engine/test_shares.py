@@ -3,6 +3,7 @@
 import pytest
 
 from shoal.engine.rules import WARM_S
+from shoal.model.trunk.forward import PAGE_TOKENS
 from tests.engine.fleet import Fleet
 from tests.engine.hosting import commit
 from tests.engine.test_admission import LONG, ask
@@ -80,3 +81,24 @@ def test_batch_work_goes_on_while_chats_queue_for_memory():
         fleet.turn()
     for line in lines:
         line.assert_exact()
+
+
+def test_a_line_that_waits_for_memory_holds_up_no_chat_that_fits():
+    fleet = Fleet(kv_bytes=pages_bytes(64))
+    longs = [ask(fleet, 1, max_tokens=6 * PAGE_TOKENS - 2) for _ in range(10)]
+    (line,) = submit_many(fleet, 1, 4 * PAGE_TOKENS + 1, 1)
+    fleet.run_until(lambda: fleet.metric("work_tokens_total") > 2400)  # By then it is owed a pass.
+    fleet.finish(ask(fleet, 5))
+    assert not any(reply.done for reply in (*longs, line))
+
+
+def test_chats_that_would_always_fill_the_memory_pass_it_only_for_a_while():
+    fleet = Fleet(kv_bytes=pages_bytes(16))
+    chats = [ask(fleet, 1, max_tokens=20 + at) for at in range(20)]
+    (line,) = submit_many(fleet, 1, 3 * PAGE_TOKENS + 1, 1)
+    while not line.done and len(chats) < 600:
+        if sum(not chat.done for chat in chats) < 20:
+            chats.append(ask(fleet, 1, max_tokens=fleet.rng.randrange(20, 60)))
+        else:
+            fleet.turn()
+    line.assert_exact()

@@ -43,6 +43,8 @@ class Rules:
     caution_step: float = 0.03  # Meanwhile each miss makes it book so much less,
     missed_share: float = 0.1  # and each other end takes back this share of that,
     most_caution: float = 3.0  # within this factor.
+    lost_share: float = 0.5  # A miss counts only if the load took this share of the chat's time.
+    idle_flight_decodes: float = 1.5  # A prompt's pass on an idle fleet, with its checks.
     most_idle_gaps: float = 4.0  # A gap longer than this many of an idle fleet's is wrecked,
     readable_gap_s: float = 0.5  # unless it is still easy to read along with.
     hiccup_gaps: float = 8.0  # For so many wrecked gaps, new chats wait for room and are not refused.

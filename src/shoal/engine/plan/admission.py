@@ -55,6 +55,7 @@ class Admission:
         self._kept: dict[bytes, tuple[float, Turn]] = {}  # For a retry, each with its expiry.
         self._running: set[Chat] = set()
         self._batch: dict[Chat, None] = {}  # The batch work that runs, the oldest first.
+        self._passers: set[Chat] = set()  # Those that were let in while a due line lacked memory.
         pages.preempt = self._preempt
 
     @property
@@ -141,8 +142,10 @@ class Admission:
                 del self._batch[chat]
             else:
                 self._running.remove(chat)
+                self._passers.discard(chat)
                 self.headroom.on_end()
-                self.deadlines.on_end(chat, now)
+                read_s = (len(chat.sequence.given) - chat.cached_tokens) * self._fleets_token_s
+                self.deadlines.on_end(chat, read_s + self._idle_flight_s, self.headroom.idle_gap_s, now)
         self._try_again()
 
     def wait_s(self, chat: Chat) -> float:
@@ -273,7 +276,7 @@ class Admission:
             is_due = self._is_due_line(chat)
             if queue is batch and not is_due and any(other.lacks_memory for other in self._chats_queues()):
                 break
-            if queue is not batch and not chat.is_under_way and self._does_a_due_line_lack_memory():
+            if queue is not batch and not chat.is_under_way and self._would_keep_out_a_due_line(chat):
                 break
             if self.running + 1 > self.headroom.most_chats and not (
                 chat.is_under_way or self._is_owed(queue)
@@ -318,16 +321,17 @@ class Admission:
 
     def _outlook(self, chat: Chat, wait_s: float, own_tokens: int) -> Outlook:
         queue, headroom, fleet = self._queue(chat), self.headroom, self._budget.fleet
-        wait_s += max(queue.pace.flight_s(queue.flying_tokens), queue.flying_tokens * self._fleets_token_s)
+        flight_s = max(queue.pace.flight_s(queue.flying_tokens), queue.flying_tokens * self._fleets_token_s)
         prompt_s = self._least_time_s(queue, own_tokens) + fleet.layers * fleet.row_s
-        return Outlook(wait_s, prompt_s, headroom.gap_with_s(self.running + 1), headroom.idle_gap_s)
+        gap_s = headroom.gap_with_s(self.running + 1)
+        return Outlook(wait_s, max(flight_s - self._idle_flight_s, 0.0), prompt_s, gap_s, headroom.idle_gap_s)
 
     def _refuse_if_late(self, excess_s: float, outlook: Outlook) -> float | None:
         """Returns when to try again: once the prompts ahead of it have passed, or some reply has ended."""
         if excess_s <= 0:
             return None
         self.deadlines.on_refused()
-        return min(excess_s, max(outlook.wait_s, self.headroom.wait_s(0)))
+        return min(excess_s, max(outlook.wait_s + outlook.flight_s, self.headroom.wait_s(0)))
 
     def _reuse(self, chat: Chat, now: float) -> None:
         """Scores that others have made are passed on as they come, or all would leave in one turn."""
@@ -363,11 +367,17 @@ class Admission:
         is_owed = self._budget.owed_batch_tokens >= self._rules.chunk_tokens
         return is_owed and not self._batch and chat.request.is_batch and self._is_small(chat)
 
-    def _does_a_due_line_lack_memory(self) -> bool:
-        return any(
-            batch.first_needs_memory and self._is_due_line(batch.waiting[0])
-            for _, _, batch in self._queues.values()
-        )
+    def _due_line_without_memory(self) -> Chat | None:
+        lines = (batch.waiting[0] for _, _, batch in self._queues.values() if batch.first_needs_memory)
+        return next(filter(self._is_due_line, lines), None)
+
+    def _would_keep_out_a_due_line(self, chat: Chat) -> bool:
+        """Chats may pass it for as long as it will fit beside them, once the earlier ones have ended."""
+        line = self._due_line_without_memory()
+        return line is not None and sum(map(self._memory_share, (line, chat, *self._passers))) > 1
+
+    def _memory_share(self, chat: Chat) -> float:
+        return pages_for(self._tokens_to_promise(chat)) / pages_for(self._pages.room_tokens(chat.version))
 
     def _is_small(self, line: Chat) -> bool:
         return line.most_tokens <= self._rules.batch_line_share * self._pages.room_tokens(line.version)
@@ -391,8 +401,11 @@ class Admission:
         chat.status, chat.has_started = Status.RUNNING, True
         if is_batch:
             self._batch[chat] = None
+            self._passers.clear()
         else:
             self._running.add(chat)
+            if self._due_line_without_memory():
+                self._passers.add(chat)
         self.note_start(chat, min(sequence.settled, len(sequence.given)))
         if chat.is_under_way:
             self.recomputed_tokens += chat.uncomputed_tokens - 1
@@ -477,6 +490,12 @@ class Admission:
     @property
     def _fleets_token_s(self) -> float:
         return 1 / (self._budget.fleet.tokens_per_s or math.inf)
+
+    @property
+    def _idle_flight_s(self) -> float:
+        """Prompts follow each other through the layers, so none waits for another's round trips."""
+        fleet = self._budget.fleet
+        return self._rules.idle_flight_decodes * max(self.headroom.idle_decode_s, fleet.layers * fleet.row_s)
 
     def _memory_waits_s(self, queue: WaitingQueue) -> list[float]:
         """For each place in it. While memory is short, a chat is taken to start as another ends."""

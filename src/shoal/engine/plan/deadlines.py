@@ -1,7 +1,8 @@
 """Whether a chat that has not begun can still end by its deadline. Work for one that can't is wasted.
 
 Only the load counts against a chat. One whose deadline an idle fleet would miss too is not refused for that.
-A reply's length is only a guess, so it counts only once replies do miss their deadlines.
+A reply's length and a prompt's wait at the devices are only guesses, so they count only once the load does
+make chats miss their deadlines.
 """
 
 import math
@@ -12,7 +13,8 @@ from shoal.engine.rules import FELT_S, FRESH_S, REMEMBERED_S, Rules
 
 
 class Outlook(NamedTuple):
-    wait_s: float  # For the prompts that are ahead of it, or in flight.
+    wait_s: float  # For the prompts that are ahead of it.
+    flight_s: float  # For those in flight, at the devices.
     prompt_s: float  # For its own, up to its first token.
     gap_s: float  # Between its reply's tokens,
     idle_gap_s: float  # and the same on an idle fleet.
@@ -45,12 +47,14 @@ class Deadlines:
         if not self._is_wasting:
             self._caution = 1.0
 
-    def on_end(self, chat: Chat, now: float) -> None:
+    def on_end(self, chat: Chat, idle_prompt_s: float, idle_gap_s: float, now: float) -> None:
         """Of one that ran. If it stood still at its deadline, it met a fault and not the load."""
-        is_due = now > chat.ends_at - FELT_S
+        is_whole = chat.sampled_all and chat.token_buffer.checked >= chat.token_buffer.sampled
+        is_due = now > chat.ends_at - FELT_S and not is_whole
         self._ends += 1
         self._stops += chat.is_under_way and chat.token_buffer.sampled < chat.most_tokens and not is_due
-        if is_due and not chat.waiting_for and self._stood_s < FELT_S:
+        is_faultless = not chat.waiting_for and self._stood_s < FELT_S
+        if is_due and is_faultless and self._has_load_made_late(chat, idle_prompt_s, idle_gap_s):
             self._misses += 1
             self._caution = min(self._caution * (1 + self._rules.caution_step), self._rules.most_caution)
         elif not is_due:
@@ -65,8 +69,19 @@ class Deadlines:
         """By how much the load would delay it beyond this share of the time that it can spare."""
         timeout_s = chat.ends_at - chat.came_at
         delay_s, spare_s = now - chat.came_at + outlook.wait_s, timeout_s - outlook.prompt_s
-        gaps = min(chat.request.max_tokens - 1, self._reply_tokens / (self._stops + 1))
+        delay_s += self._is_wasting * outlook.flight_s
+        gaps = self._expected_gaps(chat)
         if self._is_wasting and gaps * outlook.idle_gap_s < spare_s:
             spare_s -= gaps * outlook.idle_gap_s
             delay_s += gaps * max(outlook.gap_s - outlook.idle_gap_s, 0.0)
         return delay_s - max(share * spare_s / self._caution, self._rules.harmless_delay * timeout_s)
+
+    def _has_load_made_late(self, chat: Chat, idle_prompt_s: float, idle_gap_s: float) -> bool:
+        """An idle fleet would have ended it in time, and have got as far as it did much sooner."""
+        timeout_s, gaps = chat.ends_at - chat.came_at, chat.token_buffer.sampled - len(chat.sequence.given)
+        could_end = idle_prompt_s + self._expected_gaps(chat) * idle_gap_s < timeout_s
+        lost_s = timeout_s - idle_prompt_s - gaps * idle_gap_s
+        return could_end and lost_s > max(self._rules.lost_share * timeout_s, FELT_S)
+
+    def _expected_gaps(self, chat: Chat) -> float:
+        return min(chat.request.max_tokens - 1, self._reply_tokens / (self._stops + 1))
