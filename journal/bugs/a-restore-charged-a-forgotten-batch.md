@@ -10,6 +10,6 @@
 
 **Not taken.** Asking whether the store still has the batch would charge twice for one that the backup has half done, if its lines run again on another day.
 
-**Test.** `test_a_batch_that_the_store_has_forgotten_is_not_charged` in `tests/front/accounts/test_usage.py`. The model in `test_histories.py` now counts its batch once more at the end, as a batch's last front does.
+**Test.** `test_a_batch_that_the_store_has_forgotten_is_not_charged` in `tests/front/accounts/test_usage.py`. The model in `test_histories.py` runs a batch to [its real end](an-outage-hid-a-running-batchs-use.md).
 
 **Cost.** After a kill or an outage, an open batch's use shows only once it runs again.

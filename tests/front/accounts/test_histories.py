@@ -11,6 +11,7 @@ import tempfile
 from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import SimpleNamespace
 from typing import NamedTuple
 from unittest import mock
 
@@ -20,6 +21,7 @@ from hypothesis import strategies as st
 from shoal.front.accounts import usage, use_records
 from shoal.front.accounts.usage import Usage
 from shoal.front.charges import RETRIED_FOR_MINUTES, Cost, Meter, Tariff, minute_of
+from shoal.front.jobs import batch_runs, storage
 from shoal.store.base import StoreAway
 from tests.store.fakes import MemoryStore
 
@@ -61,6 +63,7 @@ HARMLESS = [
     st.tuples(st.just("end"), WHICH),
     st.tuples(st.just("answer"), WHICH, st.none() | FRONT),
     st.tuples(st.just("store_lines"), st.sets(FRONT, min_size=1), st.integers(1, 9)),
+    st.tuples(st.just("end_batch"), FRONT, FATES),
     st.tuples(st.just("kill"), FRONT, FATES),
     st.tuples(st.just("land"), WHICH),
     st.tuples(st.just("set_clock"), st.sampled_from([-400, -9, -3, -1, 0, 1, 3, 9, 400])),
@@ -107,6 +110,23 @@ class Attempt:
     tokens: dict = field(default_factory=dict)  # By the choices that have started.
 
 
+class BatchRun(batch_runs._Run):
+    """The real one, at a front, of a batch whose lines the history stores."""
+
+    def __init__(self, world, front):
+        async def change(kind, name, change):
+            return world.batch_record()
+
+        heads, requester = SimpleNamespace(change=change), SimpleNamespace(usage=world.fronts[front])
+        super().__init__(SimpleNamespace(storage=heads, requester=requester), world.batch_record())
+
+    async def _compute(self):
+        await self._change(None)  # Only so it learns that every line has a result.
+
+    async def _save(self):
+        pass
+
+
 class World:
     def __init__(self, folder):
         self.folder, self.store, self.limit = folder, MemoryStore(), Limit()
@@ -117,7 +137,10 @@ class World:
         self.prompts, self.furthest = {}, {}  # By request and choice: each start's price, and its tokens.
         self.answers = {}  # By request: the cached tokens of the choices in its stored answer.
         self.requests = self.ahead_s = 0
-        self.bound, self.batch = {}, Counter()  # Each request's minute, and the batch's tokens by day.
+        self.bound, self.batch = {}, Counter()  # Each request's minute, and the open batch's tokens by day.
+        self.ended_batches, self.runs = [], {}  # Their tokens by day, and the open one's runs by front.
+        self.counted = {}  # By front: the open batch's sums at its last change, until its next write.
+        self.sure, self.missed = {}, set()  # The tokens that pages must have, by batch and day.
 
     async def network(self, call, key, effect):
         await asyncio.sleep(0)  # So the calls of fronts that write together take turns.
@@ -191,8 +214,36 @@ class World:
 
     async def store_lines(self, fronts, tokens):
         self.batch[await self.fronts[min(fronts)].read_day()] += tokens
-        for index, day in itertools.product(fronts, self.batch):
-            self.fronts[index].count_batch("bob", day, "batch", self.batch[day])
+        for front in fronts:
+            await self.run_at(front)._change(None)
+            self.counted[front] = self.batch_sums()
+
+    async def end_batch(self, front, fates):
+        """Its front counts nothing afresh, and nobody looks at it again."""
+        self.fates = list(fates)
+        await self.run_at(front).to_its_end()
+        self.sure |= self.batch_sums()
+        self.ended_batches.append(self.batch)
+        self.fates, self.batch, self.runs, self.counted = [], Counter(), {}, {}
+
+    def run_at(self, front):
+        return self.runs.setdefault(front, BatchRun(self, front))
+
+    def batch_record(self):
+        name = f"batch {len(self.ended_batches)}"
+        return SimpleNamespace(name=name, id=name, account="bob", tokens=dict(self.batch))
+
+    def batch_sums(self):
+        return {(self.batch_record().id, day): tokens for day, tokens in self.batch.items()}
+
+    def batch_tokens(self):
+        return sum(each.total() for each in (self.batch, *self.ended_batches))
+
+    async def look_for_sums(self):
+        for (name, day), tokens in self.sure.items():
+            page = await use_records.read_page(self.store, "bob", day)
+            if page.charge_of(usage._name(name)).costs.get(0, Cost()).tokens < tokens:
+                self.missed.add((name, day))
 
     async def set_clock(self, days):
         self.ahead_s = days * DAY_S
@@ -201,6 +252,9 @@ class World:
         self.fates, self.is_away = list(fates), is_away
         await asyncio.gather(*(self.fronts[index].write() for index in sorted(fronts)))
         self.fates, self.is_away = [], False
+        for sums in filter(None, [self.counted.pop(front, None) for front in fronts]):
+            if not is_away and set(fates) <= {"answered"}:
+                self.sure |= {key: max(tokens, self.sure.get(key, 0)) for key, tokens in sums.items()}
 
     async def land(self, which):
         if self.late:
@@ -234,6 +288,8 @@ class World:
     def restart(self, front):
         self.open = [each for each in self.open if each.front != front]
         self.fronts[front] = self.start(front)
+        self.runs.pop(front, None)
+        self.counted.pop(front, None)
 
     async def used(self):
         accounts = (await use_records.read_all(self.store)).values()
@@ -241,7 +297,7 @@ class World:
 
     def owed(self, which_start):
         prompts = sum(which_start(*each) for each in self.prompts.items())
-        return prompts + sum(self.furthest.values()) + self.batch.total()
+        return prompts + sum(self.furthest.values()) + self.batch_tokens()
 
     def dearest(self, chat, prices):
         return max(prices)
@@ -265,9 +321,10 @@ class World:
             await getattr(self, step)(*arguments)
             requests, tokens = await self.used()
             assert requests <= self.requests and tokens <= self.owed(self.dearest)
+            await self.look_for_sums()
         while self.open:
             await self.end(0)
-        await self.store_lines({0}, 0)  # As its last front does before a batch ends.
+        await self.end_batch(max(self.runs, default=0), [])
         await self.write(range(FRONTS), [], is_away=False)
         while self.late:
             await self.land(0)
@@ -282,6 +339,7 @@ def played(history):
         tempfile.TemporaryDirectory() as folder,
         mock.patch("os.fsync"),
         mock.patch.object(usage, "MINUTE_KEPT_S", 0),
+        mock.patch.object(storage, "STORE_RETRY_S", 0),
     ):
         world = World(Path(folder))
         with mock.patch("time.time", lambda: 1.8e9 + world.ahead_s):
@@ -294,8 +352,9 @@ def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(histo
     world, requests, tokens = played(history)
     assert (requests, tokens) == (world.requests, world.owed(world.shown_or_earliest))
     assert not any(asked.day for asked, _ in world.furthest)
-    assert world.limit.charged == tokens - world.batch.total()
-    assert not any(front._meters for front in world.fronts)
+    assert world.limit.charged == tokens - world.batch_tokens()
+    assert not any(front._meters or front._batch_sums for front in world.fronts)
+    assert not world.missed
 
 
 @settings(max_examples=250, deadline=None, derandomize=True)
@@ -303,3 +362,9 @@ def test_use_and_limits_end_at_just_what_one_attempt_at_each_request_costs(histo
 def test_lost_and_old_disks_and_swept_pages_charge_nothing_twice(history):
     world, requests, tokens = played(history)
     assert requests <= world.requests and 0 <= tokens <= world.owed(world.dearest)
+
+
+def test_a_running_batch_is_charged_for_an_earlier_day_whose_sum_an_outage_dropped():
+    lines, outage, write = ("store_lines", {0}, 5), ("write", {0}, [], True), ("write", {0}, [], False)
+    world, _, tokens = played([lines, outage, ("sweep", 4000, []), lines, write])
+    assert len(world.sure) == 2 and not world.missed and tokens == 10

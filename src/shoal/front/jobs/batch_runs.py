@@ -322,7 +322,8 @@ class _Run:
         """Whichever front has stored those lines, since that one may have been killed."""
         batch, usage = self._batch, self._runs.requester.usage
         for day, tokens in batch.tokens.items():
-            if tokens > (self._counted[day].price if day in self._counted else 0):
+            meter = self._counted.get(day)
+            if tokens > (meter.price if meter and meter.was_stored else 0):  # An outage drops the others.
                 self._counted[day] = usage.count_batch(batch.account, day, batch.id, tokens)
 
 
