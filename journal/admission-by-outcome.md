@@ -62,6 +62,22 @@ Most other chats were ending in time, and those replies might have been short, s
 - **Twice the capacity.** The rate is 0.4 to 0.75 of the best, and a third or more of the failures are slow. The misses there hover near the third that turns the margin on.
 - The sweep has run on one fleet, with one account and no drafts. A fleet of the family took over 100 s of wall time for one load.
 
+## False refusals
+
+A model-run tester then had nearly idle fleets refuse requests, for [other prompts' round trips](bugs/round-trips-counted-as-load.md) and for [another client's short deadlines](bugs/short-deadlines-got-others-refused.md).
+A false 429 hits plain use, and a late one only an overload. So the time in flight now also counts only on evidence, and a miss is evidence only if the load caused it.
+The same sweep, one run each, before and after:
+
+| Prompt and reply | Load 2 | 4 | 10 |
+| --- | --- | --- | --- |
+| 60 and 20: finished a second | 2.3, 2.23 | 2.75, 2.83 | 3.05, 3.17 |
+| Quick 429s | 0.68, 0.52 | 1, 0.99 | 1, 1 |
+| 400 and 1: finished | 0.53, 0.53 | 0.7, 0.53 | 0.85, 0.68 |
+| Quick 429s | 0.41, 0.07 | 0.9, 0.72 | 0.99, 0.95 |
+
+So an overload of prompts with tight deadlines (5 s) finishes up to a quarter fewer, and more of its failures are slow. No request failed that came 10 s after it.
+With real processes and deadlines of 15 s, `overload_wastes_all_work` finishes 1.98 a second, and all its failures are 429s.
+
 ## The main job
 
 `benchmarks/engine/scheduler.py`, one run each. Its chats have no deadlines, so this shows the guard and the limit on running ahead, and not the refusals.

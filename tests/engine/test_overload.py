@@ -207,6 +207,7 @@ def test_a_slow_spell_is_forgotten_though_no_later_request_has_a_reply_to_time()
         replies = [reply for reply in replies if not (reply.done or reply.failure)]
         replies += [ask(fleet, 9) for _ in range(32 - len(replies))]
         fleet.turn()
+        assert fleet.engine.load().room > 32
     assert fleet.metric("refusals_total") == 0
 
 
