@@ -83,3 +83,19 @@ async def test_a_forgotten_fleet_keeps_its_serial_and_no_members(rig):
     record = await rig.store.get(f"fleet/far/{STATE_KEY}")
     assert msgspec.msgpack.decode(record.value, type=State).map.serial == 7
     assert not await read_all_members(rig.store)
+
+
+async def test_a_fleet_is_not_forgotten_while_only_its_card_says_which_model_a_job_means(rig, monkeypatch):
+    monkeypatch.setattr(rig.fronts[1]._router, "home_for", lambda *_: Home("far"))
+    await rig.fill(1)
+    rig.lose_far_fleet(is_away=True)
+    url, key = f"{rig.urls[0]}/v1/fleets/far", {"Authorization": f"Bearer {rig.roles[0].secrets.admin_key}"}
+    async with sdk(rig.urls[1]) as client:
+        id = (await client.responses.create(**job(model="far"))).id
+        refused = await rig.session.delete(url, headers=key)
+        assert (refused.status, (await refused.json())["error"]["code"]) == (409, "fleet_has_jobs")
+        await client.responses.cancel(id)
+    async with asyncio.timeout(TIMEOUT_S):
+        while await rig.fronts[0]._jobs.storage.queue_entries():
+            await asyncio.sleep(0.02)
+    assert (await rig.session.delete(url, headers=key)).status == 200

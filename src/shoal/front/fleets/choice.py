@@ -31,13 +31,18 @@ class Listing(NamedTuple):
 
 
 class Home(NamedTuple):
-    """The fleet that accepted a job, as it was then. The job may outlast it."""
+    """The fleet for which a job was accepted, as it was then. The job may outlast it."""
 
     fleet: str = MAIN
     model: str = ""
     is_closed: bool = False
     listing: Listing = Listing()
     caller: str = ""  # The coordinator that forwarded the job.
+
+    def fill(self, wish: Wish) -> Wish:
+        """Among several models, a job that names none means the one that accepted it."""
+        is_open = self.listing.models and not (wish.model or wish.version)
+        return wish._replace(model=self.model) if is_open else wish
 
 
 class Way(NamedTuple):
@@ -92,6 +97,12 @@ def for_new(wish: Wish, fleets: Iterable[Fleet]) -> list[Fleet]:
 
 def for_retry(wish: Wish, version: str, fleets: Iterable[Fleet]) -> list[Fleet]:
     return [fleet for fleet in fleets if fleet.has(version) and (fleet.is_closed or not wish.is_closed)]
+
+
+def longest(fleets: Sequence[Fleet]) -> list[Fleet]:
+    """Those that share the longest context."""
+    most = max((fleet.context for fleet in fleets), default=0)
+    return [fleet for fleet in fleets if fleet.context == most]
 
 
 def ways(

@@ -63,12 +63,14 @@ class Fleets:
                 )
             raise errors.unavailable("its fleet is not closed")
 
-    def check_model(self, wish: Wish, model: Model, is_job: bool) -> None:
-        """The last word, whatever has led the request here. A job can go nowhere else."""
+    def check_model(self, wish: Wish, model: Model, home: Home | None) -> None:
+        """The last word, whatever has led the request here. A job, which has a `home`, is not forwarded."""
         if wish.is_unlisted:
             raise errors.model_not_found("No such model is served: see /v1/models.")
         if wish.model not in ("", self.name_of(model)):
-            if is_job and self._card.model != wish.model:
+            if home and self._card.model != wish.model:
+                if wish.model == home.model:
+                    self._wait_for(each for each in self.all if choice.is_like(home, each, self.all))
                 raise errors.model_not_found(
                     f"A job runs in one fleet, and this one's serves {self.name_of(model)}, not {wish.model}."
                 )
@@ -77,6 +79,19 @@ class Fleets:
             raise errors.unavailable(f"its fleet does not serve {wish.model} now")
         if not model.version.startswith(wish.version):
             raise errors.model_not_found(f"That version is not served. Version {model.version} is.")
+
+    async def check_retry(self, wish: Wish, taken_as: str, model: Model, is_job: bool) -> None:
+        """Two models may have one version. A name that is no longer listed may have been a closed model's."""
+        name, is_closed = self.name_of(model), self._role.settings.closed
+        if wish.is_unlisted:
+            if is_closed or not taken_as or choice.read_wish(taken_as, False, Listing((name,))).model:
+                return
+        elif is_job or wish.model in ("", name):
+            return
+        for each in choice.for_retry(wish, model.version, await self._latest()):
+            if each.name != self.own and (each.is_closed if wish.is_unlisted else each.model == wish.model):
+                raise errors.Elsewhere(model.version, f"The id's model is at the fleet {each.name}.")
+        raise errors.version_gone(model.version)
 
     async def check_not_elsewhere(self, version: str) -> None:
         """Before a version that this fleet lacks is called gone."""
@@ -100,12 +115,17 @@ class Fleets:
             self._wait_for(each for each in self.all if (each.serving or "").startswith(wish.version))
 
     def check_final(self, refusal: RequestError, home: Home, version: str) -> None:
-        """A job from there, which may be bound to a `version`, waits for a fleet that might not refuse it."""
+        """A job from there, which may be bound to a `version`, waits for a fleet that might not refuse it.
+
+        That is always its own: a card's context is only that of the coordinators which were there last.
+        """
         if home.fleet == self.own:
             return
         alike = [each for each in self.all if choice.is_like(home, each, self.all) and each.has(version)]
         if isinstance(refusal, TooLong):
-            self._wait_for(each for each in alike if each.context > self._card.context)
+            self._wait_for(
+                each for each in alike if each.name == home.fleet or each.context > self._card.context
+            )
         if not version:
             self._wait_for(
                 each for each in alike if each.name == home.fleet and each.serving != self._card.serving
@@ -117,6 +137,12 @@ class Fleets:
         if wish.model and wish.model not in listing.models:
             listing = listing._replace(models=(wish.model, *listing.models))
         return Home(self.own, self._card.model, self._role.settings.closed, listing, caller)
+
+    def longest_like(self, home: Home, wish: Wish) -> Home:
+        """For a batch, whose lines are yet to be read. While that fleet is away, another stands in."""
+        alike = [each for each in choice.for_new(wish, self.all) if choice.is_like(home, each, self.all)]
+        names = [each.name for each in choice.longest(alike)]
+        return home._replace(fleet=names[0]) if names and home.model and home.fleet not in names else home
 
     def keeper(self, home: Home, version: str) -> str:
         """The fleet that runs a job from there, or that it waits for."""

@@ -10,6 +10,7 @@ from shoal.cluster.state import STATE_KEY, State, overwrite
 from shoal.front.errors import ApiError
 from shoal.front.http import json_response
 from shoal.front.ids.records import patiently
+from shoal.front.jobs.storage import Storage
 from shoal.process.role import Role
 from shoal.store.base import Store
 from shoal.store.fleets import prefix_of
@@ -17,8 +18,10 @@ from shoal.wire.cluster_map import ClusterMap
 
 
 class FleetRoutes:
-    def __init__(self, role: Role, store: Store, admit: Callable[[web.Request], Awaitable[None]]) -> None:
-        self._role, self._store, self._admit = role, store, admit
+    def __init__(
+        self, role: Role, store: Store, jobs: Storage, admit: Callable[[web.Request], Awaitable[None]]
+    ) -> None:
+        self._role, self._store, self._jobs, self._admit = role, store, jobs, admit
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -45,6 +48,7 @@ class FleetRoutes:
         """What was published to it stays, so it serves that again if it does return."""
         if not (fleet := await self._named(request)).is_away:
             raise ApiError(409, "fleet_live", f"The fleet {fleet.name} is still heard from. Stop it first.")
+        await self._check_jobs(fleet)
         # Its serial stays, by which a restore tells the later of two states.
         bare = State(
             ClusterMap(fleet.epoch, fleet.serial, "", [], [], [], [], [], None),
@@ -58,3 +62,13 @@ class FleetRoutes:
         )
         await patiently(lambda: self._store.delete(CARDS_PREFIX + fleet.name))
         return json_response({"forgotten": fleet.name})
+
+    async def _check_jobs(self, fleet: Fleet) -> None:
+        """Only its card says which model a job from before there were fleets is for."""
+        homes = [each.home for each in await patiently(self._jobs.queue_entries)]
+        if fleet.model and (count := sum(each.fleet == fleet.name and not each.model for each in homes)):
+            message = (
+                f"Another model could answer the jobs that {fleet.name} accepted before 0.4.0. "
+                f"Wait until they have ended or been cancelled. Still open: {count}."
+            )
+            raise ApiError(409, "fleet_has_jobs", message)

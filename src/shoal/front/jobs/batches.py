@@ -102,7 +102,7 @@ class Batches:
             store_id=self._storage.folder_wait.store_id,
             key_stamp=key_stamp_of(account),
             due=self._runner.clock.uptime_in(runs_s),
-            home=self._router.home_for(request, wish),
+            home=self._router.fleets.longest_like(self._router.home_for(request, wish), wish),
         )
         with self._runner.withdrawals.on_failure(own):
             batch = await self._runner.accept("batch", own)
@@ -164,11 +164,12 @@ class Batches:
     async def _pass_on(self, request: web.Request, order: _Order, wish: Wish) -> web.StreamResponse | None:
         """A batch runs in one fleet, which its first line's `wish` decides. None if that is this one."""
         fleets = self._router.fleets
-        able = choice.for_new(wish, fleets.all)
-        far = await self._router.pass_on(request, able, msgspec.json.encode(order), wish)
-        if far is None and able and all(fleet.name != fleets.own for fleet in able):
-            raise fleets_away(fleet.name for fleet in able)
-        return far
+        able, body = choice.for_new(wish, fleets.all), msgspec.json.encode(order)
+        for some in choice.longest(able), able:
+            far = await self._router.pass_on(request, some, body, wish)
+            if far is not None or not some or any(fleet.name == fleets.own for fleet in some):
+                return far
+        raise fleets_away(fleet.name for fleet in able)
 
     async def _hold_file(self, batch: BatchJob, is_new: bool) -> BatchJob:
         """Afterwards, any delete of its file sees the batch. If a delete was first, the batch is refused."""

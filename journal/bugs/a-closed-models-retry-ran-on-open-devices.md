@@ -1,0 +1,13 @@
+# A closed model's retry ran on open devices
+
+**Found by** a model-run tester, in the first fixes of fleets for 0.4.1.
+
+**How it showed.** An open and a closed fleet served the same weights under two names. A stream for the closed name broke off, and its version retired there. The open fleet's device computed the retry.
+
+**Cause.** A retry was matched with a fleet by its version alone.
+
+**Fix.** The fleet that would run a retry compares its own name for that version with the listed name. If the name is no longer listed, as after the closed model was replaced, an open fleet runs only what was taken under its own name. Otherwise it points to a fleet that may, or answers 410. Filtering the cards by name, as the tester proposed, would have missed that second case, and any fleet that still has its last model's version.
+
+**Test.** Those with `retry` and `alias` in `tests/front/fleets/test_later_changes.py`.
+
+**Cost and what is left.** A signed id does not say which model took it. So once a cluster has a closed fleet, an open fleet gives 410 for an unfinished reply to an alias under such an id. Stored answers are still given.

@@ -1,0 +1,110 @@
+"""Models, contexts and cards change while a job waits, or before a request is retried."""
+
+import pytest
+
+from tests.front.fleets.test_decisions import (
+    change_card,
+    ended,
+    make_room,
+    new_batch,
+    only_result,
+    short_pauses,  # noqa: F401
+    shrink,
+    until_near_fleet_has_tried,
+)
+from tests.front.fleets.test_forwarding import ONE_MODEL, code_of
+from tests.front.jobs.clients import job, sdk
+from tests.front.scripted import chat
+
+
+async def break_off(rig, body, id, front):
+    rig.script(automatic=False)
+    async with await rig.post(body | {"stream": True}, id, front=front) as broken:
+        await rig.next_stream()
+    rig.script(automatic=True)
+    return broken.headers["X-Request-Id"]
+
+
+@pytest.mark.parametrize("id", ["given", None])
+@pytest.mark.parametrize("successor", ["secret", "other"])
+@pytest.mark.parametrize("front", [0, 1])
+async def test_a_closed_models_retry_is_not_run_by_an_open_fleet_with_its_weights(rig, id, successor, front):
+    await rig.arrange(("public", 0), ("secret", 0), closed=[1])
+    id = await break_off(rig, chat(model="secret"), id, 1)
+    await rig.arrange(("public", 0), (successor, 1), closed=[1])
+    assert (await code_of(rig, chat(model="secret"), id, front=front))[0] in (409, 410)
+    assert rig.chats_at() == []
+
+
+@pytest.mark.parametrize("id", ["given", None])
+async def test_a_retry_of_a_name_that_is_no_longer_listed_ends_in_the_closed_fleet(rig, id):
+    await rig.arrange(("public", 0), ("secret", 0), closed=[1])
+    id = await break_off(rig, chat(model="secret"), id, 1)
+    await rig.arrange(("public", 0), ("other", 0), closed=[1])
+    assert (await rig.ask(chat(model="secret"), id))[0] == 200 and rig.chats_at() == ["c1"]
+
+
+async def test_an_open_fleet_ends_the_reply_to_an_alias_that_it_took_before_a_fleet_was_closed(rig):
+    await break_off(rig, chat(model="gpt"), "id", 0)
+    await rig.arrange(("near", 0), ("secret", 1), closed=[1])
+    assert (await rig.ask(chat(model="gpt"), "id"))[0] == 200 and rig.chats_at() == ["c0"]
+
+
+@pytest.mark.parametrize("name", ["", "gpt"])
+@pytest.mark.parametrize("is_batch", [False, True])
+async def test_a_job_for_the_default_model_is_not_answered_by_its_successor(rig, name, is_batch):
+    await rig.fill(0)
+    async with sdk(rig.urls[0]) as client:
+        if is_batch:
+            id = await new_batch(client, chat(model=name))
+        else:
+            id = (await client.responses.create(**job(model=name))).id
+        await rig.arrange(("successor", 1), ("org/far", 1))
+        make_room(rig, 0)
+        answer = await only_result(client, id) if is_batch else (await ended(client, id)).to_dict()
+    assert rig.chats_at() == [] and "not near" in answer["error"]["message"]
+
+
+async def test_a_job_whose_model_was_replaced_waits_for_a_fleet_that_has_it(rig, monkeypatch):
+    await rig.arrange(*ONE_MODEL)
+    await rig.fill(0)
+    rig.lose_far_fleet()
+    async with sdk(rig.urls[0]) as client:
+        id = (await client.responses.create(**job(model="near"))).id
+        await rig.arrange(("successor", 1), ("near", 0))
+        rig.lose_far_fleet(is_away=True)
+        make_room(rig, 0)
+        await until_near_fleet_has_tried(rig, monkeypatch)
+        await rig.arrange(("successor", 1), ("near", 0))
+        assert (await ended(client, id)).output and rig.chats_at() == ["c1"]
+
+
+@pytest.mark.parametrize("is_away", [False, True])
+async def test_a_batch_belongs_to_the_fleet_with_the_longest_context(rig, monkeypatch, is_away):
+    await rig.arrange(*ONE_MODEL)
+    await shrink(rig, 0, 4)
+    if is_away:
+        await rig.fronts[1]._jobs.hand_over()
+        rig.lose_far_fleet(is_away=True)
+    async with sdk(rig.urls[0]) as client:
+        id = await new_batch(client, chat())
+        if is_away:
+            await until_near_fleet_has_tried(rig, monkeypatch)
+            assert (await client.batches.retrieve(id)).request_counts.failed == 0
+            [waiting] = await rig.fronts[0]._jobs.storage.queue_entries()
+            assert waiting.home.fleet == "far"
+        else:
+            assert (await only_result(client, id)).get("choices")
+
+
+async def test_a_long_job_waits_for_its_own_fleet_whatever_contexts_the_cards_show(rig, monkeypatch):
+    await rig.arrange(*ONE_MODEL)
+    await shrink(rig, 0, 4)
+    rig.roles[1].neighbours = {}  # So that it accepts the job itself.
+    await rig.fill(1)
+    async with sdk(rig.urls[1]) as client:
+        id = (await client.responses.create(**job())).id
+        change_card(rig, 1, context=4)  # Its large coordinator has gone first.
+        await until_near_fleet_has_tried(rig, monkeypatch)
+        make_room(rig, 1)
+        assert (await ended(client, id)).output
