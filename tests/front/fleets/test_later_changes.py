@@ -3,6 +3,7 @@
 import pytest
 
 from tests.front.fleets.test_decisions import (
+    TWO_VERSIONS,
     change_card,
     ended,
     make_room,
@@ -108,3 +109,18 @@ async def test_a_long_job_waits_for_its_own_fleet_whatever_contexts_the_cards_sh
         await until_near_fleet_has_tried(rig, monkeypatch)
         make_room(rig, 1)
         assert (await ended(client, id)).output
+
+
+@pytest.mark.parametrize("max_tokens, version", [(None, 1), (2, 0)])
+async def test_a_stand_in_binds_no_job_to_another_version_that_it_may_outgrow(
+    rig, monkeypatch, max_tokens, version
+):
+    await rig.arrange(*TWO_VERSIONS)
+    await shrink(rig, 0, 40)
+    rig.roles[1].neighbours = {}  # So that it accepts the job itself.
+    await rig.fill(1)
+    async with sdk(rig.urls[1]) as client:
+        id = (await client.responses.create(**job() | {"max_output_tokens": max_tokens})).id
+        await until_near_fleet_has_tried(rig, monkeypatch)
+        make_room(rig, 1)
+        assert (await ended(client, id)).system_fingerprint == rig.models[version].version

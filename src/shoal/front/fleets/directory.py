@@ -70,7 +70,7 @@ class Fleets:
         if wish.model not in ("", self.name_of(model)):
             if home and self._card.model != wish.model:
                 if wish.model == home.model:
-                    self._wait_for(each for each in self.all if choice.is_like(home, each, self.all))
+                    self._wait_for(self._alike(home))
                 raise errors.model_not_found(
                     f"A job runs in one fleet, and this one's serves {self.name_of(model)}, not {wish.model}."
                 )
@@ -105,14 +105,24 @@ class Fleets:
         if (keeper := self.keeper(home, version)) != self.own:
             raise errors.Elsewhere(version, f"The job waits for the fleet {keeper}.")
 
-    def check_stand_in(self, home: Home, wish: Wish) -> None:
-        """A job waits for its own fleet, and does not fail, where this one can't begin it in its place."""
+    def check_stand_in(self, home: Home, wish: Wish, may_outgrow: bool) -> None:
+        """A job waits for its own fleet, and does not fail, where this one can't begin it in its place.
+
+        A response that `may_outgrow` this context could go on only where its version is.
+        """
         if home.fleet == self.own:
             return
         if not choice.is_like(home, self._card, self.all):
             raise errors.fleets_away([home.fleet])
         if wish.version and not (self._card.serving or "").startswith(wish.version):
             self._wait_for(each for each in self.all if (each.serving or "").startswith(wish.version))
+        own = self._card
+        if may_outgrow:
+            self._wait_for(
+                each
+                for each in self._alike(home)
+                if each.name == home.fleet and each.context > own.context and each.serving != own.serving
+            )
 
     def check_final(self, refusal: RequestError, home: Home, version: str) -> None:
         """A job from there, which may be bound to a `version`, waits for a fleet that might not refuse it.
@@ -121,7 +131,7 @@ class Fleets:
         """
         if home.fleet == self.own:
             return
-        alike = [each for each in self.all if choice.is_like(home, each, self.all) and each.has(version)]
+        alike = [each for each in self._alike(home) if each.has(version)]
         if isinstance(refusal, TooLong):
             self._wait_for(
                 each for each in alike if each.name == home.fleet or each.context > self._card.context
@@ -157,6 +167,9 @@ class Fleets:
     @property
     def _card(self) -> Fleet:
         return next((each for each in self.all if each.name == self.own), Fleet(self.own))
+
+    def _alike(self, home: Home) -> list[Fleet]:
+        return [each for each in self.all if choice.is_like(home, each, self.all)]
 
     def _wait_for(self, fleets: Iterable[Fleet]) -> None:
         if names := [each.name for each in fleets]:
