@@ -8,9 +8,9 @@ from aiohttp import web
 from shoal.cluster.fleets import CARDS_PREFIX, Fleet
 from shoal.cluster.state import STATE_KEY, State, overwrite
 from shoal.front.errors import ApiError
+from shoal.front.fleets.choice import Home
 from shoal.front.http import json_response
 from shoal.front.ids.records import patiently
-from shoal.front.jobs.storage import Storage
 from shoal.process.role import Role
 from shoal.store.base import Store
 from shoal.store.fleets import prefix_of
@@ -19,9 +19,13 @@ from shoal.wire.cluster_map import ClusterMap
 
 class FleetRoutes:
     def __init__(
-        self, role: Role, store: Store, jobs: Storage, admit: Callable[[web.Request], Awaitable[None]]
+        self,
+        role: Role,
+        store: Store,
+        homes: Callable[[], Awaitable[list[Home]]],
+        admit: Callable[[web.Request], Awaitable[None]],
     ) -> None:
-        self._role, self._store, self._jobs, self._admit = role, store, jobs, admit
+        self._role, self._store, self._homes, self._admit = role, store, homes, admit
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -65,7 +69,7 @@ class FleetRoutes:
 
     async def _check_jobs(self, fleet: Fleet) -> None:
         """Only its card says which model a job from before there were fleets is for."""
-        homes = [each.home for each in await patiently(self._jobs.queue_entries)]
+        homes = await patiently(self._homes)
         if fleet.model and (count := sum(each.fleet == fleet.name and not each.model for each in homes)):
             message = (
                 f"Another model could answer the jobs that {fleet.name} accepted before 0.4.0. "

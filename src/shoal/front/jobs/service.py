@@ -11,6 +11,7 @@ from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts.keys import ANONYMOUS, Account, Accounts
 from shoal.front.engines.gossip import Gossip
 from shoal.front.errors import ApiError
+from shoal.front.fleets.choice import Home
 from shoal.front.http import authorize, refuse_proxied
 from shoal.front.jobs.batch_runs import BatchRuns
 from shoal.front.jobs.batches import Batches
@@ -90,6 +91,10 @@ class Jobs:
         """In which an account's response was accepted that is still open. Its page must stay open too."""
         entries = await self.storage.queue_entries("response/")
         return min((each.minute for each in entries if each.account != ANONYMOUS.name), default=math.inf)
+
+    async def homes(self) -> list[Home]:
+        """Of all fleets' open jobs."""
+        return [each.home for each in await self.storage.queue_entries()]
 
     async def sweep(self, now_s: float) -> None:
         await self._requester.usage.read_minute()  # For the clock.
