@@ -12,3 +12,5 @@ The user must stay the same. A changed password ends no connection, and the comm
 **What is left.** A MongoDB that asks for no password has no login to replace, and a client certificate is not checked either. That is the test in `tests/open/test_store.py`.
 
 **Test.** `tests/upgrade/test_old_login.py` kills the upgrade in the gap, on a real MongoDB with passwords, and sends 0.2.0's insert under the old login.
+
+A model-run tester of the fix read that a `#` in the password hid it from `urlsplit`, so the upgrade asked for no new one. The test now has such a password, and failed with it first.

@@ -200,7 +200,10 @@ def test_a_hash_is_no_number_with_a_huge_exponent(toy, strict, text):  # noqa: F
     assert model.reply(model.calls(calls))[2] == calls
 
 
-@pytest.mark.parametrize("spelled", [["STRING", "null"], ["str", "None"], "str, optional", "str | None"])
+LISTED = ["STRING", "null"], ["str", "None"], "str, optional", "str | None"
+
+
+@pytest.mark.parametrize("spelled", [*LISTED, "Optional[str]", "str, optional, default='a, int'"])
 def test_a_string_stays_one_however_its_types_are_spelled(toy, spelled):  # noqa: F811
     model = Model(toy, "keyed", [tool("find", {"properties": {"zip": {"type": spelled}}})])
     calls = [("find", {"zip": "90210"}), ("find", {"zip": None})]

@@ -1,6 +1,7 @@
 """Without API keys, an old coordinator that the upgrade can't see must have lost its way into MongoDB."""
 
 import contextlib
+import re
 import subprocess
 import time
 
@@ -49,7 +50,10 @@ def test_the_upgrade_waits_for_a_new_password_so_no_id_is_bound_in_the_gap(tmp_p
         assert done.exit_code and cause in done.output
         site.assert_is_the_old_releases()
 
-    assert_is_refused("--old-password")
+    for password in "o#d", "old":  # PyMongo takes the first as it stands.
+        database.command("updateUser", "shoal", pwd=password)
+        site.config.write_text(re.sub(":o.d@", f":{password}@", site.config.read_text()))
+        assert_is_refused("--old-password")
     assert_is_refused("still takes", "--old-password", "old")
     database.command("updateUser", "shoal", pwd="new")
     site.config.write_text(site.config.read_text().replace(":old@", ":new@"))

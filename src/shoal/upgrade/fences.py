@@ -2,11 +2,11 @@
 
 import asyncio
 import contextlib
+import re
 import sqlite3
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Protocol
-from urllib.parse import urlsplit
 
 from shoal.cluster.stores import EMBEDDED_NAME, has_embedded, open_mongo
 from shoal.config.settings import Settings
@@ -116,7 +116,7 @@ class MongoFence:
         """One that is cut off has no connection to be found by."""
         from shoal.store import mongo_fence  # PyMongo is slow to import.
 
-        if not urlsplit(uri).password:
+        if not re.match("[^/]*//[^/:]*:[^/]+@", uri):  # Unlike `urlsplit`, PyMongo takes a "#" in it.
             return
         if not self._old_password:
             raise BadInput(

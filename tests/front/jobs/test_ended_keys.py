@@ -81,12 +81,12 @@ async def test_closing_an_account_ends_its_work_that_waits_at_an_open_fleets_eng
     ids = (await ada.responses.create(**job())).id, (await submit(ada, jsonl([line("a")]))).id
     plain, others = (asyncio.create_task(rig.ask(chat(), **each.auth_headers)) for each in (ada, bob))
     streams, open_attempts = [await rig.next_stream() for _ in range(4)], rig.fronts[0]._replies.open
-    await until(
-        lambda: (
-            sum(bool(each.running and each.running[0].status > Status.QUEUED) for each in open_attempts) == 4
-        )
-    )
+
+    def past_the_queue():
+        return sum(bool(each.running and each.running[0].status > Status.QUEUED) for each in open_attempts)
+
     if is_revoked:  # What has started outlives that.
+        await until(lambda: past_the_queue() == 4)
         await keys(rig, "revoke", "ada")
     ada = await client_of("rotate", "ada", "--closed-only")
     await assert_fail(ada, *ids, "model_not_found")

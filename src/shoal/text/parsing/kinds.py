@@ -22,7 +22,7 @@ _KEYS_A_STEP = _CHARACTERS_A_STEP = 8
 _CHOICES = "anyOf", "oneOf"
 _OTHER_NAMES = {"str": "string", "int": "integer", "float": "number", "bool": "boolean"}
 _OTHER_NAMES |= {"list": "array", "dict": "object", "none": "null", "optional": "null"}
-_BETWEEN_NAMES = re.compile(r"[,|]| or ")
+_BETWEEN_NAMES = re.compile(r"[,|]| or |(?<=optional)\[", re.IGNORECASE)
 
 
 class Types(NamedTuple):
@@ -109,9 +109,9 @@ class _Keys(Document):
     def _parse(self, schema: Schema) -> Keywords:
         """Some clients spell a type as Gemini or Python does."""
         given = schema.get("type") if isinstance(schema, dict) else None
-        written = _BETWEEN_NAMES.split(given) if isinstance(given, str) else given
+        written = _BETWEEN_NAMES.split(given.partition(", default")[0]) if isinstance(given, str) else given
         if isinstance(written, list):
-            names = [str(each).strip().lower() for each in written]
+            names = [str(each).strip().removesuffix("]").lower() for each in written]
             usual = [_OTHER_NAMES.get(name, name) for name in names]
             if usual != written and names != ["optional"]:
                 schema = schema | {"type": usual}
