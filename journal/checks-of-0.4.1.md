@@ -20,11 +20,23 @@ All were models, and none had written what it tried. They ran the real programs 
 | Repairs | 7 | 3 | A repair in MongoDB that was killed twice; a batch's line under its shown id |
 | Fleets | 5 | 0 | Three fleets with publishes in an outage; dropped connections; an upgrade with two fleets and 0.4.0's workers |
 | Dispatchers | 1 | 1 | 809 exact replies and 81,385 calls with one fate each, through 30 faults |
+| Engines | 3 | 3 | 240 replies equalled the reference |
+| Withdrawn jobs, and earlier imports | 3 | 2 | About 470 jobs and batches with hang-ups, racing retries and cuts of the store: none vanished, and none was overcharged. Twelve imports of 0.2.0 and 0.3.1 passed the new check, called directly. One of the three was found by reading |
 
 Most of the bugs that the fixes did not make were the same mistake with another trigger. Two fixes of one commit cancelled each other: see [waiting work](bugs/waiting-work-ignored-closed-only.md).
 
+The last fixes to repairs, fleets and engines, which these testers' finds led to, have had no tester of their own.
+
+## Leads that nobody followed
+
+- A batch whose first line misspells a closed model's name ran its other, unnamed lines on open devices. It was seen once.
+- A key of the types string and number gets 422 for `12e4567890123456789012345`, even if its tool is not strict.
+- By reading, a retry whose claim lands, and which then gets 503, leaves a charged job that nobody saw.
+- Several bad blocks in one WAL, and a gap followed by a torn commit.
+
 ## Runs that failed, and were not traced
 
+- With cuts of the store, 3 of 87 batches of 0.4.0 showed no `cached_tokens` but paid as if cached, 16 tokens less each. Two runs of 0.4.1 fell short by 3 and 16 tokens in all. Two more, which checked each of 157 batches, were exact.
 - The dispatchers' tester's recorded run (seed 77131) had 7 of 415 polls of `/readyz` fail, mostly for want of a leader, and two replies without `cached_tokens`. Other clusters shared its cores.
 - One black-box run of `nodes` had a bystander take 8.06 s, where 8 are allowed, on crowded cores.
 - One of `carriers` logged a traceback, whose [likely cause](bugs/an-unbriefed-child-left-a-traceback.md) is mended, and gave a 429 with no fault behind it.
@@ -38,5 +50,6 @@ A tester who had not written the change read each. All are as strict as before, 
 | `test_probation`: late newcomers | Less strict on purpose: it had demanded that lateness alone brings probation, which was the bug. New ids that stall and stay connected now bring none |
 | `jobs/test_upgrades`: a begun job is named just if it would fail | Weaker in one row. A job of revision 9 with tools is named though the toy could finish it, since the upgrade has no model |
 | `fleets/test_ids`: a job from before there were fleets | One assertion had demanded a tester's bug, and is reversed |
-| `accounts/test_histories` | Laxer at first: a last recount hid any lost sum of a batch |
+| `accounts/test_histories` | Laxer at first: a last recount hid any lost sum of a batch. It now drives a batch's real end, and so found a bug. No tester has read that |
+| `jobs/conftest`: fronts have heard each other's clocks | Most tests of jobs skip a front's first seconds, in which a job can wait 3 s for the others' clocks |
 | `test_lone_clock`: an old process ends no new job | Its trigger went with the code that could fail it |

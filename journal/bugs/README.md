@@ -70,6 +70,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The effort `none` thought hardest, and a model that never thinks refused `disabled`](the-effort-none-thought-hardest.md)
 - [Wide experts within the limit did not import](wide-experts-did-not-import.md)
 - [Words after a valid call failed its reply](words-after-a-call-failed-it.md)
+- [A closed model's retry ran on open devices](a-closed-models-retry-ran-on-open-devices.md)
+- [A batch's line that waited for memory held up every new chat](a-waiting-line-held-up-all-chats.md)
+- [A nearly idle fleet refused prompts, since their round trips counted as load](round-trips-counted-as-load.md)
+- [One client's short deadlines got other clients refused](short-deadlines-got-others-refused.md)
 
 ## Request ids and stored answers
 
@@ -167,6 +171,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One wrong clock ended jobs and hid files, in three ways](one-clock-ended-jobs-in-three-ways.md)
 - [The new budget of template steps failed a job that 0.4.0 had begun](the-step-budget-failed-a-begun-job.md)
 - [Waiting work reached open devices after its account was closed](waiting-work-ignored-closed-only.md)
+- [A batch went to a fleet that was too short for it](a-batch-went-to-a-fleet-too-short-for-it.md)
+- [An old job lost its model with its fleet's card](an-old-job-lost-its-model-with-its-fleets-card.md)
+- [An outage hid a running batch's use](an-outage-hid-a-running-batchs-use.md)
 
 ## Deadlines, overload and limits at a front
 
@@ -316,6 +323,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Replies starved prompts at the devices](replies-starved-prompts-at-devices.md)
 - [Slow calls put a fleet on probation](slow-calls-put-a-fleet-on-probation.md)
 - [Work that was sent again lost its rank](work-sent-again-lost-its-rank.md)
+- [A dispatcher stayed avoided long after its starvation](a-starved-dispatcher-stayed-avoided.md)
 
 ## Publishing, rollouts and the market
 
@@ -425,6 +433,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Calls go unpaid after a lost disk and a new secret (open)](anchors-on-one-disk.md)
 - [Needless claims after an overload](needless-claims-after-an-overload.md)
 - [One damaged record of the ledger loses confirmed credit](one-damaged-record-loses-credit.md)
+- [A damaged twin stopped all credit](a-damaged-twin-stopped-all-credit.md)
+- [A replaced model's job failed while its twin was away](a-replaced-models-job-failed-while-its-twin-was-away.md)
 
 ## The store
 
@@ -522,6 +532,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a restore under a slow clock, a lost lift outranked a new ban](a-slow-clock-let-a-lost-lift-outrank-a-ban.md)
 - [Deleted results took their room again after a restore](deleted-results-took-room-after-a-restore.md)
 - [Reinstating many accounts held up the last coordinator to start](reinstating-held-up-the-last-coordinator.md)
+- [A bad sector of the WAL lost sound records](a-bad-sector-of-the-wal-lost-sound-records.md)
+- [A repair brought back use and jobs that a restore had forgotten](a-repair-undid-a-restore.md)
 
 ## Leaders, coordinators and bans
 
@@ -559,6 +571,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One POST made a job in two fleets](one-post-made-two-jobs.md)
 - [Stopping one of `shoal up`'s two models stopped both](stopping-one-of-two-models-stopped-both.md)
 - [Waits on another fleet had no limit](waits-on-another-fleet-had-no-limit.md)
+- [A job for the default model got its successor](a-job-for-the-default-model-got-its-successor.md)
+- [A stand-in began a reply that outgrew it](a-stand-in-began-a-reply-that-outgrew-it.md)
+- [A stand-in trusted a card that had shrunk](a-stand-in-trusted-a-shrunken-card.md)
 
 ## Secrets, certificates and set-up
 
