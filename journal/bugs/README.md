@@ -70,10 +70,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The effort `none` thought hardest, and a model that never thinks refused `disabled`](the-effort-none-thought-hardest.md)
 - [Wide experts within the limit did not import](wide-experts-did-not-import.md)
 - [Words after a valid call failed its reply](words-after-a-call-failed-it.md)
-- [A closed model's retry ran on open devices](a-closed-models-retry-ran-on-open-devices.md)
-- [A batch's line that waited for memory held up every new chat](a-waiting-line-held-up-all-chats.md)
-- [A nearly idle fleet refused prompts, since their round trips counted as load](round-trips-counted-as-load.md)
-- [One client's short deadlines got other clients refused](short-deadlines-got-others-refused.md)
 
 ## Request ids and stored answers
 
@@ -171,8 +167,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One wrong clock ended jobs and hid files, in three ways](one-clock-ended-jobs-in-three-ways.md)
 - [The new budget of template steps failed a job that 0.4.0 had begun](the-step-budget-failed-a-begun-job.md)
 - [Waiting work reached open devices after its account was closed](waiting-work-ignored-closed-only.md)
-- [A batch went to a fleet that was too short for it](a-batch-went-to-a-fleet-too-short-for-it.md)
-- [An old job lost its model with its fleet's card](an-old-job-lost-its-model-with-its-fleets-card.md)
 - [An outage hid a running batch's use](an-outage-hid-a-running-batchs-use.md)
 
 ## Deadlines, overload and limits at a front
@@ -296,6 +290,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Many questions about one document froze an engine](questions-on-one-document-froze-an-engine.md)
 - [Replies with `logprobs` froze the engine that took them over](scored-replies-froze-their-next-engine.md)
 - [Short prompts starved a long one at the trunk](shares-held-in-only-one-queue.md)
+- [A batch's line that waited for memory held up every new chat](a-waiting-line-held-up-all-chats.md)
+- [A nearly idle fleet refused prompts, since their round trips counted as load](round-trips-counted-as-load.md)
+- [One client's short deadlines got other clients refused](short-deadlines-got-others-refused.md)
 
 ## Dispatchers
 
@@ -434,7 +431,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Needless claims after an overload](needless-claims-after-an-overload.md)
 - [One damaged record of the ledger loses confirmed credit](one-damaged-record-loses-credit.md)
 - [A damaged twin stopped all credit](a-damaged-twin-stopped-all-credit.md)
-- [A replaced model's job failed while its twin was away](a-replaced-models-job-failed-while-its-twin-was-away.md)
 
 ## The store
 
@@ -574,6 +570,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A job for the default model got its successor](a-job-for-the-default-model-got-its-successor.md)
 - [A stand-in began a reply that outgrew it](a-stand-in-began-a-reply-that-outgrew-it.md)
 - [A stand-in trusted a card that had shrunk](a-stand-in-trusted-a-shrunken-card.md)
+- [A closed model's retry ran on open devices](a-closed-models-retry-ran-on-open-devices.md)
+- [A replaced model's job failed while its twin was away](a-replaced-models-job-failed-while-its-twin-was-away.md)
+- [A batch went to a fleet that was too short for it](a-batch-went-to-a-fleet-too-short-for-it.md)
+- [An old job lost its model with its fleet's card](an-old-job-lost-its-model-with-its-fleets-card.md)
 
 ## Secrets, certificates and set-up
 
