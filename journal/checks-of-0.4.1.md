@@ -25,17 +25,29 @@ All were models, and none had written what it tried. They ran the real programs 
 
 Most of the bugs that the fixes did not make were the same mistake with another trigger. Two fixes of one commit cancelled each other: see [waiting work](bugs/waiting-work-ignored-closed-only.md).
 
-The last fixes to repairs, fleets and engines, which these testers' finds led to, have had no tester of their own.
+## The last testers
+
+Two more had 20 minutes for the fixes that those finds led to.
+
+| Part | Bugs | Made by the fixes | What held |
+| --- | --- | --- | --- |
+| Repairs | 2 | 1 | 38 repairs with one to five gaps in the WAL: no deleted file and no ended key came back, and use stayed exact |
+| Fleets and engines | 3 | 2 | 600 lines answered once beside an unreachable longer fleet; 180 jobs across three publishes |
+
+Four are open. Three have their pages: [a stale twin](bugs/a-stale-twin-lost-credit.md), [a longest fleet without devices](bugs/a-batch-went-to-a-fleet-too-short-for-it.md) and [a renamed model](bugs/a-job-for-the-default-model-got-its-successor.md). The fourth is that `gaps.go_past` replays no deletes, so a gap between a pause of jobs and its end brings the pause back. A repair should drop such passing records if the last state lacks them.
+The fifth is [mended](bugs/a-misspelled-first-line-opened-a-batch.md), and that fix has had no tester.
 
 ## Leads that nobody followed
 
-- A batch whose first line misspells a closed model's name ran its other, unnamed lines on open devices. It was seen once.
+- By reading, a batch is refused while its model's longest fleet is paused or cut off from the store, though the called fleet could run it.
+- By reading, a repair does not name a new id of which only the checksum is left.
+- The types `typing.Optional[str]` and `Union[str, None]` are read as any type.
 - A key of the types string and number gets 422 for `12e4567890123456789012345`, even if its tool is not strict.
 - By reading, a retry whose claim lands, and which then gets 503, leaves a charged job that nobody saw.
-- Several bad blocks in one WAL, and a gap followed by a torn commit.
 
 ## Runs that failed, and were not traced
 
+- One repair with five gaps of 16 KB went from 2,272 to 1,864 pieces of credit, with only the general warning. Their last write may have lain wholly in a gap.
 - With cuts of the store, 3 of 87 batches of 0.4.0 showed no `cached_tokens` but paid as if cached, 16 tokens less each. Two runs of 0.4.1 fell short by 3 and 16 tokens in all. Two more, which checked each of 157 batches, were exact.
 - The dispatchers' tester's recorded run (seed 77131) had 7 of 415 polls of `/readyz` fail, mostly for want of a leader, and two replies without `cached_tokens`. Other clusters shared its cores.
 - One black-box run of `nodes` had a bystander take 8.06 s, where 8 are allowed, on crowded cores.
@@ -50,6 +62,7 @@ A tester who had not written the change read each. All are as strict as before, 
 | `test_probation`: late newcomers | Less strict on purpose: it had demanded that lateness alone brings probation, which was the bug. New ids that stall and stay connected now bring none |
 | `jobs/test_upgrades`: a begun job is named just if it would fail | Weaker in one row. A job of revision 9 with tools is named though the toy could finish it, since the upgrade has no model |
 | `fleets/test_ids`: a job from before there were fleets | One assertion had demanded a tester's bug, and is reversed |
-| `accounts/test_histories` | Laxer at first: a last recount hid any lost sum of a batch. It now drives a batch's real end, and so found a bug. No tester has read that |
+| `accounts/test_histories` | Laxer at first: a last recount hid any lost sum of a batch. It now drives a batch's real end, and so found a bug. It is still laxer in one point, by design: a dropped sum need arrive only at the batch's next change or its end |
+| `fleets/test_decisions`: an unlisted name is refused | Its batch's line now passes for a later one, since a first one gets the batch refused. No tester has read that |
 | `jobs/conftest`: fronts have heard each other's clocks | Most tests of jobs skip a front's first seconds, in which a job can wait 3 s for the others' clocks |
 | `test_lone_clock`: an old process ends no new job | Its trigger went with the code that could fail it |

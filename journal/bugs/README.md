@@ -431,6 +431,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Needless claims after an overload](needless-claims-after-an-overload.md)
 - [One damaged record of the ledger loses confirmed credit](one-damaged-record-loses-credit.md)
 - [A damaged twin stopped all credit](a-damaged-twin-stopped-all-credit.md)
+- [A repair took a stale twin, and lost credit (open)](a-stale-twin-lost-credit.md)
 
 ## The store
 
@@ -574,6 +575,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A replaced model's job failed while its twin was away](a-replaced-models-job-failed-while-its-twin-was-away.md)
 - [A batch went to a fleet that was too short for it](a-batch-went-to-a-fleet-too-short-for-it.md)
 - [An old job lost its model with its fleet's card](an-old-job-lost-its-model-with-its-fleets-card.md)
+- [A misspelled first line sent a batch to open devices](a-misspelled-first-line-opened-a-batch.md)
 
 ## Secrets, certificates and set-up
 

@@ -11,3 +11,5 @@
 **Test.** `test_a_batch_belongs_to_the_fleet_with_the_longest_context` in `tests/front/fleets/test_later_changes.py`.
 
 **Cost and what is left.** Where fleets of one model differ in context, the longest gets all batches, however busy it is. If it is live but was unreachable at the submission, it finds the batch at its next scan, within 60 s.
+
+**Open, and made by this fix.** A model-run tester took the longest fleet's only worker away, and left its coordinator up. A batch of three short lines expired there after 75 s, where the other fleet needed 3 s. `Batches._pass_on` and `longest_like` ignore whether a fleet is ready, and a stand-in takes over only from one that is away. A fleet's card does not say whether it is covered. The fix stays, since the old bug needed no fault, and a batch has a day by default.

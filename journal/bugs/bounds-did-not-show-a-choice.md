@@ -8,7 +8,7 @@ Found by a model-run tester of the fixes of revision 10. 0.4.0 did the same.
 
 **Fix.** Each name in a list of types is respelled, also if commas, bars or "or" part them. A choice carries the bounds of its numbers, and of equals the one with the fewest numbers out of bounds wins.
 
-A second tester found `"Optional[str]"` and `"str, optional, default=1"`, which are now read too.
+A second tester found `"Optional[str]"` and `"str, optional, default=1"`, which are now read too. A third saw that the default still hid `"string"`, which needs no respelling.
 
 **Cost.** Choices that differ only in patterns, lengths, `multipleOf` or what lies within a list are still not told apart. The types of a single key go by the table in `docs/tools.md`, whatever their bounds.
 

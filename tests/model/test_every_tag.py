@@ -239,3 +239,8 @@ def test_an_answer_keeps_its_first_indentation_after_thinking(toy, more, gap):  
     model, code = Model(toy, "tagged", ending="<think>", **more), "    a = 1\n    return a"
     assert model.reply(f"Hm.</think>{gap}{code}") == ("Hm.", code, [])
     assert model.reply(f"Hm.</think>{gap}  ") == ("Hm.", "", [])
+
+
+def test_a_default_hides_no_type_that_has_its_usual_name(toy):  # noqa: F811
+    model = Model(toy, "keyed", [tool("find", {"properties": {"zip": {"type": "string, default='a'"}}})])
+    assert model.reply(model.calls(calls := [("find", {"zip": "90210"})]))[2] == calls

@@ -205,7 +205,7 @@ async def test_a_run_that_is_paused_as_it_refuses_opens_no_upgraded_members_fold
     fence = Mock(
         look_before=AsyncMock(), set_up=AsyncMock(side_effect=BadInput("no")), call_off=call_off_and_pause
     )
-    monkeypatch.setattr(procedure, "fence_of", lambda _: fence)
+    monkeypatch.setattr(procedure, "fence_of", lambda *_: fence)
     monkeypatch.setattr(procedure, "open_own_or_shared", lambda _: MemoryStore())
     monkeypatch.setattr(procedure, "format_of_store", AsyncMock(return_value=formats.FIRST))
     monkeypatch.setattr(format_check, "format_of_store", upgraded)

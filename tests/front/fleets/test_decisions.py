@@ -114,12 +114,14 @@ async def test_each_listed_name_gets_the_version_that_is_listed_with_it(rig, nam
 
 
 @pytest.mark.parametrize("name", ["secert", "secret-closed", "any:closed"])
-async def test_beside_a_closed_fleet_an_unlisted_name_is_refused(rig, name):
+async def test_beside_a_closed_fleet_an_unlisted_name_is_refused(rig, name, monkeypatch):
     first = await rig.ask(chat(model="gpt"), "earlier")
     await rig.until_answers_kept(1)
     await rig.arrange(("near", 0), ("secret", 1), closed=[1])
     assert await code_of(rig, chat(model=name)) == (404, "model_not_found")
     assert (await rig.session.post(f"{rig.urls[0]}/v1/responses", json=job(model=name))).status == 404
+    # As for a later line: as the first, it would get its whole batch refused.
+    monkeypatch.setattr("shoal.front.jobs.batches.first_body", lambda *_: asyncio.sleep(0, b""))
     async with sdk(rig.urls[0]) as client:
         line = await only_result(client, await new_batch(client, chat(model=name)))
     assert line["error"]["code"] == "model_not_found"

@@ -1,5 +1,6 @@
 """Models, contexts and cards change while a job waits, or before a request is retried."""
 
+import openai
 import pytest
 
 from tests.front.fleets.test_decisions import (
@@ -124,3 +125,12 @@ async def test_a_stand_in_binds_no_job_to_another_version_that_it_may_outgrow(
         await until_near_fleet_has_tried(rig, monkeypatch)
         make_room(rig, 1)
         assert (await ended(client, id)).system_fingerprint == rig.models[version].version
+
+
+@pytest.mark.parametrize("name", ["secrett", "secrett:closed"])
+async def test_a_batch_whose_first_line_may_misspell_a_closed_model_is_refused(rig, name):
+    """Its other lines may name no model, and count on the first to choose their fleet."""
+    await rig.arrange(("public", 0), ("secret", 1), closed=[1])
+    async with sdk(rig.urls[0]) as client:
+        with pytest.raises(openai.NotFoundError, match="first line"):
+            await new_batch(client, chat(model=name))

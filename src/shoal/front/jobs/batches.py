@@ -13,7 +13,7 @@ from msgspec import Meta
 from shoal.client import MAX_DEADLINE_S
 from shoal.front.accounts.keys import Account, key_stamp_of
 from shoal.front.cache import Cache
-from shoal.front.errors import ApiError, fleets_away
+from shoal.front.errors import ApiError, fleets_away, model_not_found
 from shoal.front.fleets import choice
 from shoal.front.fleets.choice import Wish
 from shoal.front.http import json_response, read_json
@@ -78,6 +78,8 @@ class Batches:
             return await self._show_accepted(batch, is_new=False)
         file = await self._input(account.name, order, deadline_s)
         wish = await self._wish(request, account, order, file)
+        if wish.is_unlisted:  # Lines that name no model may count on it for a closed fleet.
+            raise model_not_found("The first line names no model that is served: see /v1/models.")
         if (
             self._router.may_forward(request)
             and (far := await self._pass_on(request, order, wish)) is not None

@@ -113,7 +113,7 @@ class _Keys(Document):
         if isinstance(written, list):
             names = [str(each).strip().removesuffix("]").lower() for each in written]
             usual = [_OTHER_NAMES.get(name, name) for name in names]
-            if usual != written and names != ["optional"]:
+            if usual != given and usual != [given] and names != ["optional"]:
                 schema = schema | {"type": usual}
         return super()._parse(schema)
 
