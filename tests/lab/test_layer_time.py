@@ -18,7 +18,8 @@ DISPATCHER = {
     "frames_total": 1000,
     "frame_seconds_total": 0.25,
 }
-EMULATED = EmulatedCalls(0.04025, 0.00025)
+HELD_S = 0.04025
+EMULATED = EmulatedCalls({"c0/dispatcher-0": HELD_S, "c1/dispatcher-0": 0.2}, 0.00025)
 SPLIT = dict(zip(FIELDS, (20.25, 13, 2, 5, 0.25), strict=True))
 
 
@@ -27,6 +28,10 @@ def readings(process, a_second, seconds=range(-3, 14), started_s=-5):
         Counters(at_s, process, {name: value * (at_s - started_s) for name, value in a_second.items()})
         for at_s in seconds
     ]
+
+
+def holding(call_s):
+    return EMULATED._replace(call_s={"c0/dispatcher-0": call_s})
 
 
 def split(*processes):
@@ -38,6 +43,18 @@ def test_the_parts_are_found_again():
     engines = readings("c0/engine-0", ENGINE), readings("c1/engine-0", ENGINE)
     assert split(*engines, readings("c0/dispatcher-0", DISPATCHER)) == pytest.approx(SPLIT)
     assert set(FIELDS) <= set(BENCH_FIELDS)
+
+
+def test_a_busy_standby_that_answers_no_reply_changes_no_part():
+    busy = {
+        "sum_calls_total": 400,
+        "sum_call_seconds_total": 90,
+        "frames_total": 3000,
+        "frame_seconds_total": 12,
+    }
+    standby = readings("c1/dispatcher-0", dict.fromkeys(DISPATCHER, 0) | busy)
+    parts = split(readings("c0/engine-0", ENGINE), readings("c0/dispatcher-0", DISPATCHER), standby)
+    assert parts == pytest.approx(SPLIT)
 
 
 def test_only_the_timed_part_counts():
@@ -82,7 +99,7 @@ def test_slow_calls_change_no_way_to_the_devices_whenever_they_come(at_s):
     for reading in (each for each in dispatcher if each.at_s > at_s):
         reading.totals["sum_calls_total"] += slow_calls
         reading.totals["sum_call_seconds_total"] += slow_calls * 0.90325
-    emulated = EMULATED._replace(call_s=(others * EMULATED.call_s + slow_calls * 0.9) / (others + slow_calls))
+    emulated = holding((others * HELD_S + slow_calls * 0.9) / (others + slow_calls))
     fields = layer_fields(readings("c0/engine-0", ENGINE) + dispatcher, emulated, 10)
     assert fields["layer_parts_ms"]["to_devices"] == pytest.approx(3)
     assert sum(fields[part] for part in FIELDS[1:]) == pytest.approx(fields["layer_ms"])
@@ -99,7 +116,7 @@ def test_frames_that_waited_in_the_warm_up_change_no_way_to_the_devices():
 @pytest.mark.parametrize("call_s", [0.05, 0.02])
 def test_a_way_that_no_reply_can_have_taken_is_not_shown_as_measured(call_s):
     both = readings("c0/engine-0", ENGINE) + readings("c0/dispatcher-0", DISPATCHER)
-    fields = layer_fields(both, EMULATED._replace(call_s=call_s), 10)
+    fields = layer_fields(both, holding(call_s), 10)
     assert fields["layer_parts_ms"]["to_devices"] is None
     assert [field for field in FIELDS if fields[field] is None] == ["layer_devices_ms", "layer_network_ms"]
 

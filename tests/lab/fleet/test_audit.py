@@ -29,7 +29,7 @@ class History:
 
     def __init__(self) -> None:
         self.tally, self.book = Tally(), Dues("phones")
-        self.tap = Tap(self.book, self.tally)
+        self.tap = Tap(self.book, self.tally, "ws://1")
         self.tap.on_control(Welcome(2, 10), 0)
         self.tap.on_control(Leases([(1, HASH), (2, HASH)]), 0)
 
@@ -85,10 +85,10 @@ def test_calls_for_sums_are_timed_up_to_a_second_each() -> None:
     history.answer(2, 5, BOTH)
     history.answer(3, 0.5, PROOFS, lag_s=0.25)
     record = {"seconds": [history.tally.second] * 10, "answered": history.tally.answered}
-    assert report(None, None, record)["sum_calls"] == (0.625, 0.0625)
+    assert report(None, None, record)["sum_calls"] == ({"c0/dispatcher-0": 0.625}, 0.0625)
     history.tally.stop_timing()
     history.answer(4, 0.25, SUMS, lag_s=0.25)
-    assert report(None, None, record)["sum_calls"] == (0.5, 0.0625)
+    assert report(None, None, record)["sum_calls"] == ({"c0/dispatcher-0": 0.5}, 0.0625)
 
 
 def test_a_right_result_that_was_refused_is_still_owed() -> None:
@@ -124,7 +124,7 @@ def report(
         records,
         balances or {"a": 10, "b": 10},
         versions or [Serving(-5, frozenset("x"))],
-        {"ws://1": "first", "ws://2": "first", "ws://3": "second"},
+        {"ws://1": "c0/dispatcher-0", "ws://2": "c0/dispatcher-1", "ws://3": "c1/dispatcher-0"},
     )
 
 

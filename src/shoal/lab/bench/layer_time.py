@@ -28,15 +28,11 @@ Totals = dict[str, float]
 def layer_fields(
     readings: Sequence[Counters], emulated: EmulatedCalls | None, duration_s: float, ramp_s: float = 0.0
 ) -> dict[str, Any]:
-    grown, whole = growth(readings, duration_s)
+    grown, _ = growth(readings, duration_s)
     if not (emulated and grown.keys() >= COUNTERS and all(grown[count] for count in MEANS.values())):
         return dict.fromkeys([*FIELDS, "layer_parts_ms"])
-    away, in_engine, at_dispatcher, queued, _, tick = _means_ms(grown)
-    # Only the whole run has the same calls on both sides. A few slow ones would outweigh a short way.
-    *_, call, _ = _means_ms(whole)
-    # The warm-up has few calls, and many greetings that wait for keys to load.
-    *_, any_tick = _means_ms(growth(readings, duration_s, -ramp_s)[0])
-    to_devices = call - any_tick - 1000 * emulated.call_s
+    away, in_engine, at_dispatcher, queued = (_mean_ms(grown, seconds) for seconds in list(MEANS)[:4])
+    tick, to_devices = _as_replies_met_ms(readings, emulated, duration_s, ramp_s)
     to_dispatchers, lag = away - at_dispatcher - tick, 1000 * emulated.lag_s
     at_devices = at_dispatcher - queued - tick - to_devices - lag
     # Else calls were lost, or the ramp's or prompts' calls queued for far longer than the timed replies'.
@@ -58,8 +54,32 @@ def layer_fields(
     }
 
 
-def _means_ms(totals: Totals) -> list[float]:
-    return [1000 * totals[seconds] / totals[count] for seconds, count in MEANS.items()]
+def _as_replies_met_ms(
+    readings: Sequence[Counters], emulated: EmulatedCalls, duration_s: float, ramp_s: float
+) -> tuple[float, float]:
+    """A tick, and the way to the devices. Each dispatcher weighs as much as the replies that it answered.
+
+    So a standby that takes only prompts and proofs counts for nothing, however long its frames wait.
+    """
+    by_process = defaultdict(list)
+    for reading in readings:
+        by_process[reading.process].append(reading)
+    replies = ticks = ways = 0.0
+    for process, own in by_process.items():
+        grown, whole = growth(own, duration_s)
+        if count := grown["reply_jobs_total"]:
+            # The warm-up has few calls, and many greetings that wait for keys to load.
+            any_tick = _mean_ms(growth(own, duration_s, -ramp_s)[0], "frame_seconds_total")
+            # Only the whole run has the same calls on both sides. A few slow ones would outweigh a short way.
+            call, held = _mean_ms(whole, "sum_call_seconds_total"), 1000 * emulated.call_s.get(process, 0)
+            replies += count
+            ticks += count * _mean_ms(grown, "frame_seconds_total")
+            ways += count * (call - any_tick - held)
+    return ticks / replies, ways / replies
+
+
+def _mean_ms(totals: Totals, seconds: str) -> float:
+    return 1000 * totals[seconds] / max(totals[MEANS[seconds]], 1)
 
 
 def growth(readings: Sequence[Counters], until_s: float, from_s: float = 0.0) -> tuple[Totals, Totals]:

@@ -130,7 +130,8 @@ def fleet_fields(scenario: Scenario, folders: Sequence[Path], versions: list[Ser
     read = [ledger.balances for ledger in ledgers if ledger.balances is not None]
     balances = {device: pieces for part in read for device, pieces in part.items()}
     urls = {url for record in records for second in record.seconds for url in second.intake_bytes}
-    coordinators = {url: ledgers[0].dispatchers[urlsplit(url).netloc] for url in urls}
+    urls.update(url for record in records for url in record.answered)
+    dispatchers = {url: ledgers[0].dispatchers[urlsplit(url).netloc] for url in urls}
     return summarize(
-        scenario, records, balances if len(read) == len(ledgers) else None, versions, coordinators
+        scenario, records, balances if len(read) == len(ledgers) else None, versions, dispatchers
     )

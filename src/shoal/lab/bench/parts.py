@@ -149,7 +149,9 @@ async def settle_fleet(run: Run, fleet: Fleet) -> None:
     if balances := await read_ledger(run.urls):
         balances = {device: pieces for device, pieces in balances.items() if device not in others}
     dispatchers = {
-        f"{settings.public_host}:{settings.public_port('dispatcher', index)}": settings.name
+        f"{settings.public_host}:{settings.public_port('dispatcher', index)}": settings.process_name(
+            "dispatcher", index
+        )
         for settings in run.plan
         for index in range(settings.count("dispatcher"))
     }

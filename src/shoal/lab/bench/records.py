@@ -16,7 +16,7 @@ class LedgerRecord(msgspec.Struct):
     """What a fleet part read from the cluster once its devices had settled."""
 
     balances: dict[str, int] | None  # None if it could not read them all.
-    dispatchers: dict[str, str]  # The coordinator's name, by `host:port`.
+    dispatchers: dict[str, str]  # Their names, by `host:port`.
 
 
 class ClientsRecord(msgspec.Struct):

@@ -6,7 +6,7 @@
         await fleet.joined()                     # the warm-up: downloads take no time, nothing fails
         fleet.begin(time_zero)                   # on the wall clock; the ramp ends then
         await fleet.finished()                   # faults have healed and claims are settled
-    summarize(scenario, read_records([folder]), balances, versions, coordinators)
+    summarize(scenario, read_records([folder]), balances, versions, dispatchers)
 
 The names are in `roster`, `scale`, `launch`, `records` and `summary`.
 

@@ -29,7 +29,7 @@ class Second(msgspec.Struct):
 
 
 class Answered(msgspec.Struct):
-    """The calls that wanted sums, over the whole run."""
+    """One dispatcher's calls that wanted sums, over the whole run."""
 
     calls: int = 0
     call_s: float = 0.0  # From reading each to writing its result.
@@ -70,7 +70,7 @@ class ShardRecord(msgspec.Struct):
     held: dict[str, list[Span]]  # By slice hash: when this shard had a live holder.
     lateness: dict[int, int]  # How many timers of the timed part fired how many bins late.
     unsettled_devices: int
-    answered: Answered = msgspec.field(default_factory=Answered)
+    answered: dict[str, Answered] = {}  # By the dispatcher's URL.
     traffic: dict[str, int] = {}  # On the real sockets in the timed part, as `tcp.read_traffic` counts it.
     host: str | None = None  # Of its machine, if it was told.
 

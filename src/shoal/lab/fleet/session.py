@@ -49,7 +49,7 @@ class EmulatedConnection:
     )
 
     def __init__(self, device: EmulatedDevice, world: World, url: str, worker: Listener) -> None:
-        self.tap = Tap(device.book, world.tally)
+        self.tap = Tap(device.book, world.tally, url)
         self.holding: frozenset[str] = frozenset()
         self._device, self._timeline, self._url, self._worker = device, device.timeline, url, worker
         self._timers, self._tally, self._charges = world.timers, world.tally, world.charges

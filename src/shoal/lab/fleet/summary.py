@@ -25,7 +25,7 @@ class Serving(NamedTuple):
 class EmulatedCalls(NamedTuple):
     """Means for the calls that wanted sums."""
 
-    call_s: float  # Over the whole run.
+    call_s: dict[str, float]  # Over the whole run, by the dispatcher's name.
     lag_s: float  # In the timed part.
 
 
@@ -34,10 +34,10 @@ def summarize(
     records: list[ShardRecord],
     balances: Mapping[str, int] | None,
     versions: list[Serving],
-    coordinators: Mapping[str, str],
+    dispatchers: Mapping[str, str],
 ) -> dict[str, Any]:
     """`balances` are the ledger's, by device id, read after the fleet has finished, or None if that failed.
-    `coordinators` names the coordinator of each dispatcher's `device_url`.
+    `dispatchers` has each dispatcher's name, by its `device_url`.
 
     Besides the report's fields, the result has `corrupt_results_used` (a broken promise if above 0),
     `pieces_used` and `calls` (in the timed part), `unsettled_devices`, `sum_calls` (an `EmulatedCalls`)
@@ -60,13 +60,13 @@ def summarize(
         **_credit(records, balances),
         **_work(seconds),
         **_rows(scenario, records, seconds),
-        "sum_calls": _sum_calls(records, seconds),
+        "sum_calls": _sum_calls(records, seconds, dispatchers),
         **_downloads(downloads, duration_s),
         **recovery.coverage_fields(scenario, gaps),
         "moved_share": recovery.moved_share(scenario, swaps, versions[0].slices, versions[-1].slices),
         "uplink_share": _uplink_share(scenario, seconds),
         "beside_share": _beside_share(records),
-        "coordinator_gbit": _busiest_intake_bytes(seconds, coordinators) * 8 / 1e9 / duration_s,
+        "coordinator_gbit": _busiest_intake_bytes(seconds, dispatchers) * 8 / 1e9 / duration_s,
         "emulator_late_p99_ms": _late_p99_s(records) * 1000,
         "unsettled_devices": sum(record.unsettled_devices for record in records),
         "series": _series(
@@ -122,12 +122,17 @@ def _rows(scenario: Scenario, records: list[ShardRecord], seconds: list[Second])
     }
 
 
-def _sum_calls(records: list[ShardRecord], seconds: list[Second]) -> EmulatedCalls | None:
-    calls, timed = sum(each.answered.calls for each in records), sum(each.sum_calls for each in seconds)
-    if not (calls and timed):
+def _sum_calls(
+    records: list[ShardRecord], seconds: list[Second], dispatchers: Mapping[str, str]
+) -> EmulatedCalls | None:
+    if not (timed := sum(each.sum_calls for each in seconds)):
         return None
+    calls, held_s = Counter[str](), defaultdict[str, float](float)
+    for url, answered in (each for record in records for each in record.answered.items()):
+        calls[dispatchers[url]] += answered.calls
+        held_s[dispatchers[url]] += answered.call_s
     return EmulatedCalls(
-        sum(each.answered.call_s for each in records) / calls, sum(each.sum_lag_s for each in seconds) / timed
+        {name: held_s[name] / calls[name] for name in calls}, sum(each.sum_lag_s for each in seconds) / timed
     )
 
 
@@ -181,11 +186,11 @@ def _beside_share(records: list[ShardRecord]) -> float | None:
     return sent[True] / (sent[True] + sent[False]) if sent else None
 
 
-def _busiest_intake_bytes(seconds: list[Second], coordinators: Mapping[str, str]) -> float:
-    intake = dict.fromkeys(coordinators.values(), 0.0)
+def _busiest_intake_bytes(seconds: list[Second], dispatchers: Mapping[str, str]) -> float:
+    intake = defaultdict[str, float](float)
     for second in seconds:
         for url, size_bytes in second.intake_bytes.items():
-            intake[coordinators[url]] += size_bytes
+            intake[dispatchers[url].partition("/")[0]] += size_bytes
     return max(intake.values(), default=0.0)
 
 

@@ -14,7 +14,7 @@ class Tally:
     def __init__(self) -> None:
         self.second = Second()  # Outside the timed part, one that is thrown away.
         self.verdicts = Verdicts()
-        self.answered = Answered()
+        self.answered: defaultdict[str, Answered] = defaultdict(Answered)
         self.traffic: Counter[str] = Counter()
         self.downloads: list[DownloadRecord] = []
         self._seconds: list[Second] = []
@@ -61,6 +61,6 @@ class Tally:
             held,
             lateness,
             unsettled_devices,
-            self.answered,
+            dict(self.answered),
             self._timed_traffic,
         )

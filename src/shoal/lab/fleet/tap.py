@@ -105,12 +105,12 @@ class Dues:
 class Tap:
     """One connection."""
 
-    __slots__ = ("_book", "_claims", "_tally", "answered", "leases")
+    __slots__ = ("_book", "_claims", "_tally", "_url", "answered", "leases")
 
-    def __init__(self, book: Dues, tally: Tally) -> None:
+    def __init__(self, book: Dues, tally: Tally, url: str) -> None:
         self.leases = LeaseRecord()
         self.answered: dict[int, TappedCall] = {}  # By id, until the fate comes.
-        self._book, self._tally = book, tally
+        self._book, self._tally, self._url = book, tally, url
         self._claims: dict[int, bytes] = {}
 
     def on_call(self, frame: bytes, now: float) -> TappedCall:
@@ -144,7 +144,7 @@ class Tap:
         call.stale = not self.leases.covers(call.lease_ids, now)
         self._book.note_sent(call)
         if call.wants & SUMS:
-            second, answered, call_s = self._tally.second, self._tally.answered, now - call.read_at
+            second, answered, call_s = self._tally.second, self._tally.answered[self._url], now - call.read_at
             answered.calls += 1
             answered.call_s += call_s if call_s < LONGEST_CALL_S else LONGEST_CALL_S
             second.sum_calls += 1
