@@ -44,9 +44,6 @@ def replay_engine(traces, rules):
     cadence, clock = Cadence(rules), SimpleNamespace(now=0.0)
     output = OutputStreamer(cadence, lambda *_: None)
 
-    def begin(reply):
-        reply.timing.mean_burst = cadence.mean_burst
-
     def decode(reply, decode_s, burst):
         reply.timing.usual_decode_s = cadence.decode_s
         cadence.add_decode(reply, decode_s, burst, clock.now)
@@ -61,7 +58,6 @@ def replay_engine(traces, rules):
     replies, events = [Reply(trace, clock) for trace in traces], []
     for reply in replies:
         trace = reply.trace
-        events.append((trace.sampled[0], begin, reply))
         events += [(at, decode, reply, decode_s, burst) for at, decode_s, _, burst in trace.decodes]
         batches = np.unique(trace.checked, return_index=True, return_counts=True)
         events += [

@@ -293,6 +293,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A batch's line that waited for memory held up every new chat](a-waiting-line-held-up-all-chats.md)
 - [A nearly idle fleet refused prompts, since their round trips counted as load](round-trips-counted-as-load.md)
 - [One client's short deadlines got other clients refused](short-deadlines-got-others-refused.md)
+- [The pace took new replies for poor drafters](the-pace-took-new-replies-for-poor-drafters.md)
 
 ## Dispatchers
 

@@ -18,9 +18,9 @@ DECODE_S = 0.2
 CALM_GAP_S = DECODE_S * (1 + Rules().least_stretch)
 
 
-def release_at(cadence, sampled_at, last_released_at):
+def release_at(cadence, sampled_at, last_released_at, timing=None):
     token_buffer = SimpleNamespace(sampled_at=[sampled_at], released=0, prompt_tokens=0)
-    chat = SimpleNamespace(token_buffer=token_buffer, timing=Timing(last_released_at))
+    chat = SimpleNamespace(token_buffer=token_buffer, timing=timing or Timing(last_released_at))
     return cadence.release_at(chat, False)
 
 
@@ -138,12 +138,23 @@ def test_only_a_thin_buffer_has_the_slow_pace():
 
 
 def test_a_reply_whose_drafts_do_far_worse_than_the_others_has_its_own_pace():
-    cadence = Cadence(Rules())
-    for _ in range(100):
-        cadence.add_decode(SimpleNamespace(timing=Timing(0.0)), DECODE_S, 3, 0)
+    cadence, unlucky = Cadence(Rules()), Timing(7.0)
+    for _ in range(200):
+        for timing, burst in [*((Timing(0.0), 3) for _ in range(100)), (unlucky, 1)]:
+            cadence.add_decode(SimpleNamespace(timing=timing), DECODE_S, burst, 0)
         cadence.lags.add(0.5, 0)
     cadence.review(0)
-    assert release_at(cadence, 7.0, 7.0) - 7.0 == pytest.approx(CALM_GAP_S)
+    assert release_at(cadence, 7.0, 7.0, unlucky) - 7.0 == pytest.approx(CALM_GAP_S, rel=0.02)
+
+
+def test_a_reply_that_came_to_a_fresh_engine_is_not_taken_for_one_whose_drafts_fail():
+    cadence, early = Cadence(Rules()), Timing(7.0)
+    for timing in [early, *(Timing(0.0) for _ in range(100))]:
+        cadence.add_decode(SimpleNamespace(timing=timing), DECODE_S, 3, 0)
+        cadence.lags.add(0.5, 0)
+    cadence.review(0)
+    assert release_at(cadence, 7.0, 7.0, early) - 7.0 == pytest.approx(CALM_GAP_S / 3)
+    assert release_at(cadence, 7.0, 7.0) - 7.0 == pytest.approx(CALM_GAP_S / 3)
 
 
 def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_decode():

@@ -94,7 +94,7 @@ class Timing(msgspec.Struct, gc=False):
     decode_start: tuple[float, int] = 0.0, 0  # When its newest real token set out, and how many were sampled.
     usual_decode_s: float = 0.0  # The engine's, at that time.
     last_gap_s: float = 0.0  # Its last decode, divided by that decode's burst.
-    mean_burst: float = 1.0
+    luck: float = 0.0  # How many more tokens its decodes have lately yielded than other replies'.
     lead_rank: float = 0.0  # The share of replies that had a shorter lead, as its present decode began.
 
 

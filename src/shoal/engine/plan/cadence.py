@@ -77,10 +77,9 @@ class Cadence:
         self.decodes.add(decode_s, now)
         chat.timing.last_gap_s = decode_s / burst
         burst = min(burst, self._rules.most_drafts + 1)
-        weight = 1 / LEAST_SAMPLES
-        chat.timing.mean_burst += max(weight, 1 / (self._bursts + 1)) * (burst - chat.timing.mean_burst)
         self._bursts += 1
         self.mean_burst += max(1 / MOST_SAMPLES, 1 / self._bursts) * (burst - self.mean_burst)
+        chat.timing.luck += (burst - self.mean_burst - chat.timing.luck) / LEAST_SAMPLES
         return decode_s
 
     def fresh_decode_s(self, now: float) -> float:
@@ -130,7 +129,7 @@ class Cadence:
             return -math.inf
         last_at = chat.timing.released_at
         usual_gap_s = min(
-            self.decode_s / chat.timing.mean_burst, chat.timing.last_gap_s, rules.longest_first_delay_s
+            self.decode_s / self._expected_burst(chat), chat.timing.last_gap_s, rules.longest_first_delay_s
         )
         haste = rules.ending_haste if is_complete else 2
         soonest = -math.inf if last_at == math.inf else last_at + usual_gap_s / haste
@@ -162,9 +161,12 @@ class Cadence:
 
     def _burst_s(self, chat: Chat) -> float:
         """A decode, as far as its tokens come in bursts."""
-        return min(chat.timing.mean_burst - 1, 1) * min(self.decode_s, self._rules.longest_decode_s)
+        return min(self._expected_burst(chat) - 1, 1) * min(self.decode_s, self._rules.longest_decode_s)
+
+    def _expected_burst(self, chat: Chat) -> float:
+        return max(self.mean_burst + chat.timing.luck, 1.0)
 
     def _own_factor(self, chat: Chat) -> float:
         """Of its pace. Its drafts are taken to do as well as the others', unless its record is far off."""
-        own_gain, far = chat.timing.mean_burst - 1, self._rules.own_pace_gain
+        own_gain, far = self._expected_burst(chat) - 1, self._rules.own_pace_gain
         return self.mean_burst / (1 + min(max(self.mean_burst - 1, own_gain / far), own_gain * far))

@@ -63,7 +63,6 @@ class Passes:
         is_reply = chat.new_tokens <= (self._rules.chunk_tokens if is_resumed else 1)
         chat.prefill_until = settled if is_reply else min(chat.sequence.known, chat.most_tokens - 1)
         chat.feed_until = chat.prefill_until
-        chat.timing.mean_burst = self._cadence.mean_burst
         if not chat.request.is_batch:
             self._drafting.open(chat)
         self._reply(chat, now)
