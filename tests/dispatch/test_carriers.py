@@ -49,7 +49,7 @@ async def start(monkeypatch, tmp_path):
     for name in "HUNG_PINGS", "START_PINGS", "RESTING_PINGS":
         monkeypatch.setattr(crew, name, 10**6)
 
-    async def start(devices_a_carrier=128, **options):
+    async def start(devices_a_carrier=128, least_wide_row_bytes=0, **options):
         served, settings = (
             Served(),
             Settings(name="c", dir=tmp_path, secret_file=tmp_path, cores=4, api_keys=False, **options),
@@ -57,7 +57,12 @@ async def start(monkeypatch, tmp_path):
         await served.open(exits)
         briefing, rules = (
             handover.pack(settings, Secrets.unchanged(SECRET.hex())),
-            replace(Rules(), devices_a_carrier=devices_a_carrier, least_carried_devices=devices_a_carrier),
+            replace(
+                Rules(),
+                devices_a_carrier=devices_a_carrier,
+                least_carried_devices=devices_a_carrier,
+                least_wide_row_bytes=least_wide_row_bytes,
+            ),
         )
         secrets, on_socket = m.Secrets(SECRET, SECRET), served.service.on_socket
         its = served.crew = Crew(served.dispatcher, "c/d0", settings, briefing, secrets, on_socket, rules)
@@ -112,6 +117,24 @@ async def test_carriers_come_with_the_devices_and_go_with_them(start, monkeypatc
         line.close()
     await eventually(lambda: not served.crew.members)
     await served.ask(link, heard)
+
+
+async def test_devices_move_to_carriers_when_rows_become_wide_and_back_when_they_are_narrow(
+    start, monkeypatch
+):
+    served = await start(devices_a_carrier=1, least_wide_row_bytes=Rules.least_wide_row_bytes)
+    lines = [await served.stranger(NAT) for _ in range(4)]
+    assert served.dispatcher.widest_row_bytes and not served.crew.members
+    with monkeypatch.context() as wider:
+        wider.setattr(type(served.dispatcher), "widest_row_bytes", Rules.least_wide_row_bytes)
+        await eventually(lambda: all(line.closed.is_set() for line in lines))
+        lines = [await served.stranger(NAT) for _ in range(4)]
+        assert spread(served) == [2, 2]
+    await eventually(lambda: all(line.closed.is_set() for line in lines))
+    monkeypatch.setattr(crew, "IDLE_PINGS", 1)
+    await served.holder()
+    await eventually(lambda: not served.crew.members)
+    await served.ask(*await served.engine())
 
 
 async def test_a_working_device_moves_to_a_carrier_when_others_can_stand_in(start):

@@ -109,7 +109,7 @@ async def test_a_slice_keeps_enough_holders_while_its_others_move(start):
     for _ in range(ENOUGH_HOLDERS + 1):
         await served.holder()
     await served.engine(holders=ENOUGH_HOLDERS + 1)
-    served.crew._move_own(clock.now())
+    served.crew._move(served.crew._own, clock.now())
     assert sum(each.is_moving for each in served.dispatcher._lease_manager.devices.values()) == 1
 
 

@@ -158,7 +158,7 @@ async def served(monkeypatch, tmp_path):
             "c/d0",
             handover.pack(settings, secret),
             put,
-            replace(Rules(), least_ported_row_bytes=0),
+            replace(Rules(), least_wide_row_bytes=0),
         )
         port = await peers.serve(
             HERE, 0, served.security, m.FromPeer, put, lambda link: put(link, None), its.divert

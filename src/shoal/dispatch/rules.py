@@ -140,6 +140,7 @@ class Rules:
     roll_call_share: float = 0.01  # With so many heartbeats a little late, a network may be down.
 
     # A dispatcher with spare cores has a carrier for so many devices, once it has more than the least.
+    least_wide_row_bytes: int = 1024  # Narrower rows' bytes cost it hardly more than a child's pipe would.
     devices_a_carrier: int = 64
     least_carried_devices: int = 128
     most_carriers: int = 12  # With more, the dispatcher's own core would be the limit.
@@ -151,7 +152,6 @@ class Rules:
     idle_window_growth: float = 1.5
     least_window: int = 512
     porters_at_carriers: tuple[int, ...] = 5, 8  # With fewer, the hop costs more than it spares.
-    least_ported_row_bytes: int = 1024
 
     # What is waited for, and how long. After that, a device claims its credit.
     heartbeats_a_term: int = 6

@@ -2,7 +2,7 @@
 
 Devices' uplinks bound the bytes that can come, so carriers follow the number of devices, and the cores that
 are free for them. They can't wait for the load itself: a TLS session can't move to another process, and
-a standby must take all of it at once.
+a standby must take all of it at once. Narrow rows get none: journal/no-hop-for-narrow-rows.md.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import math
 import os
 import socket
 from collections import deque
+from collections.abc import Iterable
 
 from shoal.config.settings import Settings
 from shoal.dispatch import clock
@@ -116,6 +117,7 @@ class Crew:
         self._dispatcher, self._name, self._settings, self._rules = dispatcher, name, settings, rules
         self._briefing, self._secrets, self._on_socket = briefing, secrets, on_socket
         self._own: dict[Session, None] = {}  # Those whose sockets are in this process.
+        self._moving: list[Session] = []
         self._own_arrivals, self._own_opened = Arrivals(), 0
         self._rows: SharedRows | None = None
         self._map: ClusterMap | None = None
@@ -169,10 +171,14 @@ class Crew:
             self._dispatcher.on_carriers(
                 most_s / (now - then), any(each.is_late for each in self.members), now
             )
-            for session in self._own:
+            self._moving = [session for session in self._moving if not session.closed]
+            for session in self._moving:
                 session.end_move()
             if wanted and self.members and all(each.remote.pongs for each in self.members):
-                self._move_own(now)
+                self._move(self._own, now)
+            elif not wanted and 0 < self._dispatcher.widest_row_bytes < self._rules.least_wide_row_bytes:
+                carried = (each for member in self.members for each in member.remote.sockets.values())
+                self._move((each.listener.session for each in carried), now)
             then = now
 
     def lend_sums(self) -> None:
@@ -190,7 +196,8 @@ class Crew:
             return self._settings.carriers if count else 0
         # With half as many it keeps those that it has, or devices would be moved time and again.
         least = self._rules.least_carried_devices // (2 if self.members else 1)
-        if self._most < 2 or count <= least:
+        is_narrow = self._dispatcher.widest_row_bytes < self._rules.least_wide_row_bytes
+        if is_narrow or self._most < 2 or count <= least:
             return 0
         return min(math.ceil(count / self._rules.devices_a_carrier), self._most)
 
@@ -260,10 +267,11 @@ class Crew:
     def _in_transit(self) -> bytes:
         return b"".join([member.remote.in_transit() for member in self.members])
 
-    def _move_own(self, now: float) -> None:
-        """The devices that came before the carriers dial again, a few at a time."""
+    def _move(self, sessions: Iterable[Session], now: float) -> None:
+        """Devices that came before the carriers, or before the rows became narrow, dial again in turn."""
         moves, working = MOVES_A_PING, WORKING_MOVES_A_PING
-        for session in self._own:
+        for session in sessions:
             is_holder = session.is_holder
             if moves and (working or not is_holder) and session.begin_move(now):
                 moves, working = moves - 1, working - is_holder
+                self._moving.append(session)

@@ -8,6 +8,7 @@ from typing import Any, Protocol
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.loans import LendingReader
 from shoal.dispatch.planning.pool import Carried, Holder
+from shoal.dispatch.session import Session
 from shoal.dispatch.shared_memory import SharedRows
 from shoal.dispatch.tables import CARRIER_NUMBERS, ITEM_BYTES
 from shoal.wire.sockets import Meter
@@ -17,6 +18,7 @@ log = logging.getLogger(__name__)
 
 class Listener(Protocol):
     on_frame: Callable[[Any], None]  # It also gets each `Answer`.
+    session: Session
 
     def on_close(self) -> None: ...
 

@@ -82,7 +82,7 @@ class Staff:
         rules = self._rules
         if self._count is not None:
             return self._count
-        if self._dispatcher.widest_row_bytes < rules.least_ported_row_bytes:
+        if self._dispatcher.widest_row_bytes < rules.least_wide_row_bytes:
             return 0
         return sum(len(self._carriers.members) >= count for count in rules.porters_at_carriers)
 
