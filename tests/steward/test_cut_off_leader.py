@@ -165,3 +165,17 @@ def test_a_steward_watches_every_dispatcher_of_another_coordinator(monkeypatch):
     state = SimpleNamespace(map=SimpleNamespace(dispatchers=dispatchers), unfit=[])
     reachability.Reachability("a", Mock()).cut_from(state)
     assert dialer.call_count == len(dispatchers)
+
+
+def test_the_silence_that_ended_a_link_counts_toward_a_cut(monkeypatch):
+    monkeypatch.setattr(reachability, "Dialer", dialer := Mock())
+    monkeypatch.setattr(reachability, "time", clock := Mock(monotonic=lambda: 100.0))
+    state = SimpleNamespace(map=SimpleNamespace(dispatchers=[Process("b/d", "b", "127.0.0.1", 1)]), unfit=[])
+    own = reachability.Reachability("a", Mock())
+    own.cut_from(state)
+    dialer.return_value.link = None
+    dialer.call_args.kwargs["on_close"](SimpleNamespace(silent_s=3.2))
+    clock.monotonic = lambda: 103.5
+    assert not own.cut_from(state)
+    clock.monotonic = lambda: 103.7
+    assert own.cut_from(state) == {"b"}

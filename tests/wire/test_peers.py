@@ -3,6 +3,7 @@ import contextlib
 import socket
 import ssl
 import struct
+from unittest.mock import AsyncMock, Mock
 
 import aiofastnet
 import msgspec
@@ -104,6 +105,41 @@ async def test_an_idle_link_lasts_and_a_lost_one_is_dialled_again(server):
     await eventually(lambda: len(links) == 2)
     dialer.close()
     await eventually(lambda: len(lost) == 2)
+
+
+def keep_alives(link, *heard):
+    """How many it writes in 10 s, while its peer's come at every tick."""
+    link.connection_made(transport := Mock(is_closing=lambda: False, get_write_buffer_size=lambda: 0))
+    link.data_received(SECURITY.token * bool(link._awaited_token) + frame(*heard))
+    transport.write.reset_mock()
+    for _ in range(round(10 / peers.TICK_S) + 1):
+        link._timer.cancel()
+        link.data_received(frame())
+        link._tick()
+    link.connection_lost(None)
+    assert {bytes(call.args[0]) for call in transport.write.call_args_list} == {frame()}
+    return transport.write.call_count
+
+
+@pytest.mark.parametrize(
+    ("options", "heard", "count"),
+    [
+        ({}, [], 50),
+        ({"dialer_timeout_s": 5}, [Drop(1)], 10),
+        ({"is_probed": True}, [], 16),
+        ({"is_probed": True}, [Drop(1)], 50),
+    ],
+)
+async def test_a_server_speaks_as_often_as_its_diallers_need(monkeypatch, options, heard, count):
+    monkeypatch.setattr(aiofastnet, "create_server", listen := AsyncMock())
+    await peers.serve("127.0.0.1", 0, SECURITY, Drop, lambda *_: None, **options)
+    assert keep_alives(listen.call_args.args[1](), *heard) == count
+
+
+async def test_a_dialler_speaks_as_often_as_a_server_needs(monkeypatch):
+    monkeypatch.setattr(peers.Dialer, "_keep", keep := AsyncMock())
+    peers.Dialer("127.0.0.1", 0, SECURITY, Drop, print).close()
+    assert keep_alives(keep.call_args.args[0]()) == 5
 
 
 async def test_a_dial_that_is_cancelled_as_it_succeeds_leaves_no_transport_on_a_closed_socket(

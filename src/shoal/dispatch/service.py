@@ -253,6 +253,7 @@ async def main(
         ticker.put,
         lambda link: ticker.put(link, None),
         staff.divert,
+        is_probed=True,
     )
     sites = Sites(settings, lambda: role.map)
 

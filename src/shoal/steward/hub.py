@@ -28,7 +28,7 @@ from shoal.cluster.state import (
 )
 from shoal.config.settings import STEWARD, WORKING_KINDS, Address
 from shoal.process.role import Role
-from shoal.process.steward_link import News, StewardLink
+from shoal.process.steward_link import TIMEOUT_S, News, StewardLink
 from shoal.steward.copier import Copier
 from shoal.wire.peers import Link, serve
 
@@ -65,7 +65,13 @@ class Hub:
     async def serve(self) -> asyncio.Server:
         role = self._role
         return await serve(
-            role.settings.listen, role.peer_port, role.stewards_security, ToSteward, self._receive, self._lose
+            role.settings.listen,
+            role.peer_port,
+            role.stewards_security,
+            ToSteward,
+            self._receive,
+            self._lose,
+            dialer_timeout_s=TIMEOUT_S,
         )
 
     @property

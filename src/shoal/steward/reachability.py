@@ -1,13 +1,14 @@
 """Whether this coordinator could reach the others' dispatchers, as its market would have to if it led."""
 
 import time
+from functools import partial
 
 from shoal.cluster.state import State
 from shoal.wire.cluster_map import Process
 from shoal.wire.market_messages import Report
-from shoal.wire.peers import Dialer, Security
+from shoal.wire.peers import PROBE_TIMEOUT_S, Dialer, Link, Security
 
-CUT_AFTER_S = 6.0  # Longer than it takes the state to list a dead dispatcher as unfit.
+CUT_AFTER_S = 6.8  # Of silence. The state lists a dead dispatcher as unfit sooner.
 
 
 class Reachability:
@@ -27,10 +28,19 @@ class Reachability:
             self._dialers.pop(process).close()
         for process in wanted - self._dialers.keys():
             self._dialers[process] = Dialer(
-                process.host, process.port, self._security, Report, lambda *_: None
+                process.host,
+                process.port,
+                self._security,
+                Report,
+                lambda *_: None,
+                on_close=partial(self._lose, process),
+                timeout_s=PROBE_TIMEOUT_S,
             )
         self._heard_s = {
             process: now_s if dialer.link else self._heard_s.get(process, now_s)
             for process, dialer in self._dialers.items()
         }
         return {each.coordinator for each, heard_s in self._heard_s.items() if now_s - heard_s > CUT_AFTER_S}
+
+    def _lose(self, process: Process, link: Link) -> None:
+        self._heard_s[process] = time.monotonic() - link.silent_s

@@ -3,6 +3,8 @@
 A frame is a 32-bit length and a MessagePack list of messages; an empty list is a keep-alive.
 The dialler first sends the cluster's token. A link that falls silent is closed, and whatever
 was in flight on it may be lost, so every protocol above starts afresh on a new link.
+
+Links grow with the square of a cluster, so each end speaks only as often as the other's timeout needs.
 """
 
 import asyncio
@@ -33,6 +35,8 @@ MAX_UNSENT_BYTES = 512 << 20
 # Every chat waits this long, and up to a tick more, when a coordinator freezes or is cut off.
 DIALER_TIMEOUT_S = 0.8
 SERVER_TIMEOUT_S = 10.0
+PROBE_TIMEOUT_S = 3.0  # Of a dialler that only tests the way, and sends no message.
+KEEP_ALIVES_A_TIMEOUT = 5
 DIAL_TIMEOUT_S = 2.0
 NEXT_ADDRESS_S = 0.25  # A name's first address may be one that swallows packets.
 REDIAL_S = (0.1, 0.4)
@@ -129,6 +133,8 @@ class Link(asyncio.Protocol):
         timeout_s: float,
         greeting: bytes = b"",
         awaited_token: bytes = b"",
+        peer_timeout_s: float = DIALER_TIMEOUT_S,
+        may_be_probed: bool = False,
     ) -> None:
         self.open = False
         self.closed = asyncio.Event()
@@ -143,8 +149,12 @@ class Link(asyncio.Protocol):
         self._inbox = bytearray()
         self.outbox: list[Message] = []
         self._outgoing = outgoing_of(self._loop)
-        self._has_written = False
-        self._silent_ticks = 0
+        self._peer_timeout_s, self._may_be_probed = peer_timeout_s, may_be_probed
+        self._silent_ticks = self._unwritten_ticks = 0
+
+    @property
+    def silent_s(self) -> float:
+        return self._silent_ticks * TICK_S
 
     def send(self, message: Message) -> None:
         if not self.outbox:
@@ -156,7 +166,7 @@ class Link(asyncio.Protocol):
         self.outbox.append(message)
 
     def flush(self) -> None:
-        self._has_written = True
+        self._unwritten_ticks = 0
         try:
             frames = frames_of(self.outbox)
         except _UNENCODABLE:
@@ -249,6 +259,8 @@ class Link(asyncio.Protocol):
         return start
 
     def _deliver(self, messages: list[Any]) -> None:
+        if messages:
+            self._may_be_probed = False
         if self.on_frame:
             self.on_frame(messages)
         else:
@@ -261,9 +273,10 @@ class Link(asyncio.Protocol):
         if self._silent_ticks > self._timeout_ticks or self.unsent_bytes > MAX_UNSENT_BYTES:
             self.close()
             return
-        if self.outbox or not self._has_written:
+        awaited_s = PROBE_TIMEOUT_S if self._may_be_probed else self._peer_timeout_s
+        if self.outbox or self._unwritten_ticks >= max(round(awaited_s / KEEP_ALIVES_A_TIMEOUT / TICK_S), 1):
             self.flush()
-        self._has_written = False
+        self._unwritten_ticks += 1
         self._timer = self._loop.call_later(TICK_S, self._tick)
 
 
@@ -275,11 +288,26 @@ async def serve(
     on_message: OnMessage,
     on_close: OnLink = _ignore,
     divert: doors.Divert | None = None,
+    dialer_timeout_s: float = DIALER_TIMEOUT_S,
+    is_probed: bool = False,
 ) -> asyncio.Server:
-    """Before anything is read of a connection, `divert` may take it away."""
+    """Before anything is read of a connection, `divert` may take it away.
+
+    No dialler may have a shorter timeout than `dialer_timeout_s`. If the port `is_probed`, one that has sent
+    no message must have PROBE_TIMEOUT_S.
+    """
 
     def accept() -> Link:
-        return Link(accepts, on_message, _ignore, on_close, SERVER_TIMEOUT_S, awaited_token=security.token)
+        return Link(
+            accepts,
+            on_message,
+            _ignore,
+            on_close,
+            SERVER_TIMEOUT_S,
+            awaited_token=security.token,
+            peer_timeout_s=dialer_timeout_s,
+            may_be_probed=is_probed,
+        )
 
     if divert:
         return await serve_on(doors.open_port(host, port, divert), security, accept)
@@ -321,7 +349,15 @@ class Dialer:
             on_close(link)
 
         def connect() -> Link:
-            return Link(accepts, on_message, opened, closed, timeout_s, greeting=security.token)
+            return Link(
+                accepts,
+                on_message,
+                opened,
+                closed,
+                timeout_s,
+                security.token,
+                peer_timeout_s=SERVER_TIMEOUT_S,
+            )
 
         self._task = asyncio.create_task(self._keep(connect, host, port, security.client_tls))
 
