@@ -870,3 +870,13 @@ The rollout had 97% of its bar when the freeze began. The two fleets switched at
 
 If the new version has completed no reply when the load ends, the clients now go on probing until it has, up to those 25 s, and only while the devices stay. The judge, the faults and the seed are the same, and a rollout that never ends still fails.
 **The suite's two short runs are laxer in time,** by about 10 s. Its four long ones are unchanged. A second reader confirmed from the logs that the test was wrong, and asked for that bound, which the first form lacked. Why this one needed over 10 s for toy slices was not traced. Downloads were still running when it was frozen, and a coordinator had just been killed.
+
+## 0.4.1: three late edits
+
+A model that had not written them read each, and broke the product on purpose to see the test fail.
+
+| Test | As strict? |
+| --- | --- |
+| `fleets/test_decisions`: an unlisted name is refused (b11a650b) | Yes. A stub makes its batch's only line pass for a later one, and `test_later_changes` has the first line. It passes with a real second line too. If lines may have unlisted names, two of its three cases fail, and the rule for `:closed` refuses the third |
+| `test_two_runs`: a run that is paused as it refuses (b11a650b) | Yes. Only its stub takes the product's new argument. It fails if a member does not wait for the local upgrade |
+| `jobs/test_ended_keys`: closing an account (5c87ab5e) | Yes. Only the case with a revocation needs its work to have started, and it still waits for that. The other is again as it was first written. Both fail if waiting work is not ended |

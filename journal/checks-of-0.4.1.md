@@ -63,6 +63,6 @@ A tester who had not written the change read each. All are as strict as before, 
 | `jobs/test_upgrades`: a begun job is named just if it would fail | Weaker in one row. A job of revision 9 with tools is named though the toy could finish it, since the upgrade has no model |
 | `fleets/test_ids`: a job from before there were fleets | One assertion had demanded a tester's bug, and is reversed |
 | `accounts/test_histories` | Laxer at first: a last recount hid any lost sum of a batch. It now drives a batch's real end, and so found a bug. It is still laxer in one point, by design: a dropped sum need arrive only at the batch's next change or its end |
-| `fleets/test_decisions`: an unlisted name is refused | Its batch's line now passes for a later one, since a first one gets the batch refused. No tester has read that |
+| `fleets/test_decisions`: an unlisted name is refused | Its batch's line now passes for a later one, since a first one gets the batch refused. [A later reader](changed-tests.md#041-three-late-edits) found it as strict |
 | `jobs/conftest`: fronts have heard each other's clocks | Most tests of jobs skip a front's first seconds, in which a job can wait 3 s for the others' clocks |
 | `test_lone_clock`: an old process ends no new job | Its trigger went with the code that could fail it |

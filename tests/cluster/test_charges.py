@@ -37,7 +37,7 @@ async def test_a_killed_front_has_counted_what_its_client_saw_and_the_retry_pays
         async with session.post("/v1/accounts", json={"name": "ada"}, headers=admin) as response:
             headers = bearer((await response.json())["key"]) | {"Idempotency-Key": "one"}
         async with session.post("/v1/completions", json=BODY | {"stream": True}, headers=headers) as response:
-            for _ in range(20):
+            for _ in range(1 + 20):  # The first event only opens the choice, and has no token.
                 await response.content.readuntil(b"data: {")
             for worker in cluster.workers:
                 cluster.signal(worker, signal.SIGSTOP)
