@@ -27,13 +27,13 @@ class Distant(Asker):
         super().tell(message)
 
 
-def play(trip_s, queued_s):
+def play(trip_s, queued_s, chats=12):
     rig = Rig()
     for at in range(12):
         throttle(rig.device(delay_s=0.01 + at / 3000), 0.0002)
     rig.warm_up()
     asker = Distant(rig, trip_s, queued_s)
-    for _ in range(12):
+    for _ in range(chats):
         rig.run(0.0037)
         asker.chats += 1
         asker.ask(asker.row())
@@ -56,6 +56,12 @@ def test_a_crowded_network_gets_fewer_packets(clock_ahead_s):
     crowded.queued_s = 0
     rig.run(6)
     assert rig.station.dispatcher.metrics()["crowding"] == 0
+
+
+def test_no_answer_is_held_for_an_engine_with_few_replies_here():
+    rig, _, _ = play(50, 0.005, chats=2)
+    assert rig.station.dispatcher.metrics()["crowding"] == 1
+    assert rig.station.dispatcher._bundles.batcher.held_s == 0
 
 
 @pytest.mark.parametrize(("trip_s", "queued_s"), [(50, 0), (0.0001, 0.005)], ids=["far", "this machine"])
@@ -112,7 +118,7 @@ def test_the_timer_knows_of_a_batch_that_a_step_began(monkeypatch):
         assert dispatcher.due_at <= leaves_at
 
     rig.after_tick = look
-    for _ in range(400):
+    for _ in range(2000):
         asker.ask(asker.row(), may_run_ahead=False)
-        rig.run(0.02)
+        rig.run(0.004)
     assert any(held)

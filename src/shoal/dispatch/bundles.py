@@ -201,6 +201,6 @@ class Bundles:
         self.replies_s += now - bundle.arrived_at
         client.replies_owed -= 1
         if self._load.crowding or client.batch:
-            self.batcher.join(client, bundle.pool.ranking.reply_s, now)
+            self.batcher.join(client, bundle.pool.ranking.reply_s, now - bundle.arrived_at, now)
         else:
             client.flush()

@@ -1,8 +1,9 @@
 """Messages on their way to one engine. A packet costs more than a row does.
 
 So a verdict waits for the next answer. And while frames queue in the network, an answer waits a moment for
-its engine's other replies here. Those that leave together come back together at the next layer, and share
-calls there. So chats form batches by themselves, and a late row is left behind.
+its engine's other replies here, if they are so many that one should come meanwhile. Those that leave together
+come back together at the next layer, and share calls there. So chats form batches by themselves, and a late
+row is left behind.
 """
 
 from collections import deque
@@ -80,14 +81,14 @@ class AnswerBatcher:
         self._waiting: deque[tuple[float, Outbox]] = deque()  # Each with when it must leave.
         self._load, self._rules = load, rules
 
-    def join(self, engine: Outbox, row_s: float, now: float) -> None:
-        """A reply's answer has been put in its outbox. `row_s` is what an idle row takes."""
-        crowding = self._load.crowding
+    def join(self, engine: Outbox, row_s: float, took_s: float, now: float) -> None:
+        """A reply's answer has been put in its outbox, after `took_s`. `row_s` is what an idle row takes."""
+        hold_s = self._load.crowding * self._rules.hold_rows * row_s
         engine.batch.append(now)
-        if not (crowding and engine.replies_owed and len(engine.batch) < self._rules.most_batched_answers):
+        if engine.replies_owed * hold_s <= took_s or len(engine.batch) >= self._rules.most_batched_answers:
             self.release(engine, now)
         elif engine.held_until == inf:
-            engine.held_until = now + crowding * self._rules.hold_rows * row_s
+            engine.held_until = now + hold_s
             self._waiting.append((engine.held_until, engine))
 
     def release(self, engine: Outbox, now: float) -> None:
