@@ -118,7 +118,7 @@ def test_the_timer_knows_of_a_batch_that_a_step_began(monkeypatch):
         assert dispatcher.due_at <= leaves_at
 
     rig.after_tick = look
-    for _ in range(2000):
+    for _ in range(4000):
         asker.ask(asker.row(), may_run_ahead=False)
-        rig.run(0.004)
+        rig.run(0.002)
     assert any(held)
