@@ -9,6 +9,7 @@ from shoal.engine.chat import Timing
 from shoal.engine.plan.cadence import Cadence
 from shoal.engine.plan.needs import need_s
 from shoal.engine.rules import Rules
+from shoal.wire.chat_messages import Load
 from tests.engine.drafters import Oracle
 from tests.engine.fleet import Fleet
 from tests.promises.rig import Rig
@@ -105,14 +106,48 @@ def test_a_much_slower_pace_is_taken_only_where_late_tokens_would_set_the_p99():
     assert pace_with_one_late_token_in(250) == pytest.approx(CALM_GAP_S)
 
 
-def test_where_passes_are_long_the_pace_keeps_its_whole_margin():
-    cadence = Cadence(Rules(mild_decodes_s=(DECODE_S / 4, DECODE_S / 2)))
-    for reply in range(20):
-        cadence.decodes.add(DECODE_S, reply)
-        cadence.lags.add(0.5, reply)
-        cadence.review(reply)
-        check_reply(cadence, [0.4] * 4 + [0.9] + [0.4] * 145)
-    assert cadence.pace_s == pytest.approx(DECODE_S + 0.4 / 4, rel=0.02)
+def drafting_cadence(decode_s, lag_s=0.8):
+    """Its decodes yield one to three tokens."""
+    cadence = Cadence(Rules())
+    for burst in [1, 2, 3] * 30:
+        cadence.add_decode(SimpleNamespace(timing=Timing(0.0)), decode_s, burst, 0)
+        cadence.lags.add(lag_s, 0)
+    cadence.review(0)
+    return cadence
+
+
+@pytest.mark.parametrize("decode_s", [1.0, 3.0])
+def test_drafts_hold_a_first_token_for_a_second_more_however_long_a_pass_is(decode_s):
+    assert release_at(drafting_cadence(decode_s), 7.0, math.inf) == pytest.approx(7.0 + 0.8 + 1.0)
+
+
+def test_where_passes_are_long_a_young_reply_survives_a_failed_draft_before_any_token_was_late():
+    cadence = drafting_cadence(decode_s := 2.0)
+    released_at = release_at(cadence, 0.0, math.inf)
+    for sampled_at in decode_s, 2 * decode_s:
+        released_at = release_at(cadence, sampled_at, released_at)
+        assert released_at >= sampled_at + 0.8 - 0.1
+    assert cadence.pace_s < 0.75 * decode_s
+
+
+def test_the_pace_follows_long_passes_as_they_lengthen():
+    cadence = Cadence(Rules())
+    for review in range(300):
+        for _ in range(6):
+            cadence.decodes.add(2.0 if review < 270 else 3.0, 0.2 * review)
+        cadence.review(0.2 * review)
+    assert cadence.pace_s == pytest.approx(3.0, rel=0.1)
+
+
+@pytest.mark.parametrize(("others", "stretch"), [(1.2, 1.2), (0.5, 1.04), (9.0, 1.6)])
+def test_engines_share_their_median_pace_as_far_as_their_own_tokens_allow(others, stretch):
+    cadence = cadence_after([DECODE_S] * 100, [0.5] * 100)
+    for _ in range(20):
+        check_reply(cadence, [0.4] * 4 + [0.9] + [0.4] * 95)
+    busy, idle = (Load(chats, 1, [], pace_s=others * DECODE_S + 9 * (not chats)) for chats in (1, 0))
+    cadence.review(0, [busy] * 2 + [idle] * 4)
+    assert cadence.wanted_pace_s == pytest.approx(1.5 * DECODE_S, rel=0.02)
+    assert cadence.pace_s == pytest.approx(stretch * DECODE_S)
 
 
 def test_the_pace_has_a_limit_and_a_pause_does_not_move_it():
@@ -144,7 +179,8 @@ def test_a_reply_whose_drafts_do_far_worse_than_the_others_has_its_own_pace():
             cadence.add_decode(SimpleNamespace(timing=timing), DECODE_S, burst, 0)
         cadence.lags.add(0.5, 0)
     cadence.review(0)
-    assert release_at(cadence, 7.0, 7.0, unlucky) - 7.0 == pytest.approx(CALM_GAP_S, rel=0.02)
+    assert release_at(cadence, 7.0, 7.0, unlucky) - 7.0 == pytest.approx(3 * cadence.pace_s, rel=0.02)
+    assert CALM_GAP_S <= 3 * cadence.pace_s < 1.3 * DECODE_S
 
 
 def test_a_reply_that_came_to_a_fresh_engine_is_not_taken_for_one_whose_drafts_fail():
@@ -153,8 +189,9 @@ def test_a_reply_that_came_to_a_fresh_engine_is_not_taken_for_one_whose_drafts_f
         cadence.add_decode(SimpleNamespace(timing=timing), DECODE_S, 3, 0)
         cadence.lags.add(0.5, 0)
     cadence.review(0)
-    assert release_at(cadence, 7.0, 7.0, early) - 7.0 == pytest.approx(CALM_GAP_S / 3)
-    assert release_at(cadence, 7.0, 7.0) - 7.0 == pytest.approx(CALM_GAP_S / 3)
+    assert release_at(cadence, 7.0, 7.0, early) - 7.0 == pytest.approx(cadence.pace_s)
+    assert release_at(cadence, 7.0, 7.0) - 7.0 == pytest.approx(cadence.pace_s)
+    assert cadence.pace_s < DECODE_S / 2
 
 
 def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_decode():

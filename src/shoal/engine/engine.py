@@ -168,6 +168,7 @@ class Engine:
             is_starved=self.starvation.is_bad,
             replies_per_s=self._budget.replies_per_s,
             life=self._life,
+            pace_s=chats.scheduler.cadence.wanted_pace_s,
         )
 
     def metrics(self) -> dict[str, float]:

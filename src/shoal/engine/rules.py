@@ -98,11 +98,13 @@ class Rules:
     needs_memory_s: float = 30.0  # over so long.
     mild_stretch: float = 0.15  # A slower pace would itself be the p99 gap,
     most_late_share: float = 0.009  # so it is taken only to keep the late ones under this share.
-    mild_decodes_s: tuple[float, float] = 0.5, 1.0  # With longer passes, that share is learnt too late.
+    burst_stretch: float = 0.65  # With drafts it is at least this, if first tokens are not held,
+    slack_decodes: float = 1.5  # and e times less for each so many decodes that they are.
     own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
     first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the holds grow by these.
     burst_decodes: float = 6.0
-    longest_decode_s: float = 3.0  # That counts for those.
+    longest_first_burst_s: float = 1.0  # A first token's grows by no more than this,
+    longest_decode_s: float = 3.0  # and for the others' a decode counts as no longer than this.
     ending_haste: float = 32.0  # A reply that is all checked leaves at so many times its usual pace.
 
     # Drafts.

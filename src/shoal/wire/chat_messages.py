@@ -133,6 +133,7 @@ class Load(Message):
     is_starved: bool = False  # Its machine keeps it from running for much of the time.
     replies_per_s: float = 0.0  # Their passes.
     life: int = 0  # Drawn when the engine starts. So one that was only silent can be told from one that died.
+    pace_s: float = 0.0  # The gap at which its release buffer would stream a reply that has little in hand.
 
 
 class Changes(Message):

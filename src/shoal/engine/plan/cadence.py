@@ -3,6 +3,7 @@
 A first token waits as long as nearly any check takes. Later ones leave at one steady pace, slower than they
 are made, so a buffer builds up through the reply, and hides slow spells. That pace is the quickest that would
 have kept nearly all recent tokens on time. A reply whose buffer is ample goes nearly as fast as it is made.
+The slowest engine's pace would set the p99 gap, and each sees few late tokens, so all take the median.
 A decode is one pass of a reply, and a burst the tokens that it yields.
 
 A reply's lead is how long its reader could go on if no more tokens were sampled. The shortest leads set the
@@ -15,6 +16,7 @@ import math
 import statistics
 from bisect import bisect_left
 from collections import deque
+from collections.abc import Collection
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +24,7 @@ from numpy.typing import NDArray
 from shoal.engine.chat import Chat
 from shoal.engine.plan.needs import Needs, need_s
 from shoal.engine.rules import FRESH_S, LEAST_SAMPLES, MOST_SAMPLES, PAUSE_DECODES, Rules
+from shoal.wire.chat_messages import Load
 
 
 class Recent:
@@ -40,12 +43,10 @@ class Recent:
             self._times.popleft()
             self._samples.popleft()
 
-    def median_since(self, time: float, not_before: float = -math.inf) -> float:
+    def since(self, time: float, not_before: float = -math.inf) -> list[float]:
         """If those are too few, earlier ones count too, as far as they may."""
         first = min(bisect_left(self._times, time), len(self._times) - LEAST_SAMPLES)
-        return statistics.median(
-            list(self._samples)[max(first, bisect_left(self._times, not_before)) :] or [0.0]
-        )
+        return list(self._samples)[max(first, bisect_left(self._times, not_before)) :] or [0.0]
 
     def sorted(self) -> NDArray[np.float64]:
         return np.sort(np.fromiter(self._samples or [0.0], np.float64))
@@ -53,6 +54,11 @@ class Recent:
 
 def quantile(ordered: NDArray[np.float64], share: float) -> float:
     return float(ordered[int(share * len(ordered))])
+
+
+def _unevenness(burst: float) -> float:
+    """From 0 to 1: how far tokens come in bursts, if a decode yields so many on average."""
+    return min(burst - 1, 1)
 
 
 class Cadence:
@@ -64,6 +70,7 @@ class Cadence:
         self.delay_s = self.first_delay_s = 0.0  # The longest hold, and a first token's, without drafts.
         self.mean_burst = 1.0
         self.pace_s = self._least_pace_s = 0.0
+        self.wanted_pace_s = 0.0  # By this engine's own replies.
         self._rules = rules
         self._bursts = 0
         self._leads_s = deque([0.0], maxlen=MOST_SAMPLES)
@@ -85,7 +92,7 @@ class Cadence:
     def fresh_decode_s(self, now: float) -> float:
         """It is 0 if there has been none for a while."""
         not_before = now - max(FRESH_S, PAUSE_DECODES * self.decode_s)
-        return self.decodes.median_since(now - 2 * self.decode_s, not_before)
+        return statistics.median(self.decodes.since(now - 2 * self.decode_s, not_before))
 
     def add_checks(self, chat: Chat, tokens: int, now: float) -> None:
         """So many more of its reply's tokens are checked."""
@@ -98,14 +105,16 @@ class Cadence:
             self._needs.add(need_s(timing.corners, position, now) / self._own_factor(chat), tokens)
         else:  # No pace hides a fault's pause or a move. So the reply counts as one that has just begun.
             sampled_at = token_buffer.sampled_at[position - token_buffer.prompt_tokens]
-            timing.corners = [(position, max(sampled_at + self._first_hold_s(chat), now))]
+            timing.corners = [
+                (position, max(sampled_at + self._first_hold_s(self._expected_burst(chat)), now))
+            ]
 
-    def review(self, now: float) -> None:
+    def review(self, now: float, others: Collection[Load] = ()) -> None:
         rules = self._rules
         for recent in self.lags, self.decodes, self.unpaced_gaps:
             recent.drop_before(now - MOST_SAMPLES / 4 * self.decode_s)
-        lags_s, decodes_s = self.lags.sorted(), self.decodes.sorted()
-        self.decode_s = self.decodes.median_since(now - 2 * self.decode_s)
+        lags_s, decodes_s = self.lags.sorted(), np.sort(self.decodes.since(now - FRESH_S))
+        self.decode_s = statistics.median(self.decodes.since(now - 2 * self.decode_s))
         # A fault's pause is no jitter.
         mean_s = float(decodes_s.clip(max=2 * quantile(decodes_s, 0.5)).mean())
         lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.decode_s)
@@ -115,12 +124,28 @@ class Cadence:
         gap_s = mean_s / self.mean_burst
         self._made_gap_s = gap_s + rules.pace_memory * ((self._made_gap_s or gap_s) - gap_s)
         self._least_pace_s = (1 + rules.least_stretch) * self._made_gap_s
-        mild = float(np.interp(self.decode_s, rules.mild_decodes_s, (rules.mild_stretch, rules.most_stretch)))
-        mild_s = min(self._needs.pace_s(rules.late_share), (1 + mild) * self._made_gap_s)
-        needed_s = min(self._needs.pace_s(rules.most_late_share), (1 + rules.most_stretch) * self._made_gap_s)
-        self.pace_s = max(mild_s, needed_s, self._least_pace_s)
+        self.wanted_pace_s = max(self._needed_pace_s(), self._burst_pace_s(quantile(lags_s, 0.5)))
+        paces_s = [other.pace_s for other in others if other.chats and other.pace_s]
+        usual_s = min(statistics.median([self.wanted_pace_s, *paces_s]), self._most_pace_s)
+        self.pace_s = max(usual_s, self._least_pace_s)
         self._needs.fade(now)
         self._sorted_leads_s = sorted(self._leads_s)
+
+    @property
+    def _most_pace_s(self) -> float:
+        return (1 + self._rules.most_stretch) * self._made_gap_s
+
+    def _needed_pace_s(self) -> float:
+        rules = self._rules
+        mild_s = min(self._needs.pace_s(rules.late_share), (1 + rules.mild_stretch) * self._made_gap_s)
+        return max(mild_s, min(self._needs.pace_s(rules.most_late_share), self._most_pace_s))
+
+    def _burst_pace_s(self, lag_s: float) -> float:
+        """For the drafts that will fail in a young reply. Where passes are long, needs tell that too late."""
+        rules = self._rules
+        slack_s = max(self._first_hold_s(self.mean_burst) - lag_s, 0.0)
+        thinness = math.exp(-slack_s / (rules.slack_decodes * self.decode_s or math.inf))
+        return (1 + rules.burst_stretch * _unevenness(self.mean_burst) * thinness) * self._made_gap_s
 
     def release_at(self, chat: Chat, is_complete: bool) -> float:
         """When its next token should leave. `is_complete`: all of its tokens are checked."""
@@ -148,20 +173,19 @@ class Cadence:
     def _paced_at(self, chat: Chat) -> float:
         rules, token_buffer, last_at = self._rules, chat.token_buffer, chat.timing.released_at
         sampled_at = token_buffer.sampled_at[token_buffer.released - token_buffer.prompt_tokens]
-        first_s = self._first_hold_s(chat)
+        first_s = self._first_hold_s(burst := self._expected_burst(chat))
         if last_at == math.inf:
             return sampled_at + first_s
         own = self._own_factor(chat)
         quickest_at = max(last_at + own * self._least_pace_s, sampled_at + rules.ample_holds * first_s)
-        latest_at = sampled_at + self.delay_s + rules.burst_decodes * self._burst_s(chat)
+        burst_s = _unevenness(burst) * min(self.decode_s, rules.longest_decode_s)
+        latest_at = sampled_at + self.delay_s + rules.burst_decodes * burst_s
         return min(last_at + own * self.pace_s, quickest_at, latest_at)
 
-    def _first_hold_s(self, chat: Chat) -> float:
-        return self.first_delay_s + self._rules.first_burst_decodes * self._burst_s(chat)
-
-    def _burst_s(self, chat: Chat) -> float:
-        """A decode, as far as its tokens come in bursts."""
-        return min(self._expected_burst(chat) - 1, 1) * min(self.decode_s, self._rules.longest_decode_s)
+    def _first_hold_s(self, burst: float) -> float:
+        rules = self._rules
+        extra_s = min(rules.first_burst_decodes * self.decode_s, rules.longest_first_burst_s)
+        return self.first_delay_s + _unevenness(burst) * extra_s
 
     def _expected_burst(self, chat: Chat) -> float:
         return max(self.mean_burst + chat.timing.luck, 1.0)

@@ -65,7 +65,7 @@ class Scheduler:
     ) -> None:
         """`busy` is the share of its processors' time that the engine uses."""
         cadence, admission, bundles = self.cadence, self.admission, self.bundles
-        cadence.review(now)
+        cadence.review(now, others)
         batch_s = self.ready.costs[True].batch_s
         replies = sum(chat.is_under_way for chat in self._chats)
         # Many replies that all stand still are no sign that there is room again.
