@@ -12,4 +12,18 @@
 
 **Cost and what is left.** Where fleets of one model differ in context, the longest gets all batches, however busy it is. If it is live but was unreachable at the submission, it finds the batch at its next scan, within 60 s.
 
-**Open, and made by this fix.** A model-run tester took the longest fleet's only worker away, and left its coordinator up. A batch of three short lines expired there after 75 s, where the other fleet needed 3 s. `Batches._pass_on` and `longest_like` ignore whether a fleet is ready, and a stand-in takes over only from one that is away. A fleet's card does not say whether it is covered. The fix stays, since the old bug needed no fault, and a batch has a day by default.
+**A fault of the fix.** A model-run tester took the longest fleet's only worker away, and left its coordinator up. A batch of three short lines expired there after 75 s, where the other fleet needed 3 s. A stand-in took over only from a fleet that was away, and a card did not say whether its fleet was covered. Background responses had the same fault, and so had fleets of equal context.
+
+**Its fix.** A leader writes `is_stalled` on its card once some slice of the serving version has had no holder for 15 s, and takes it off when all have one. A stalled fleet ranks last as a job's keeper, and as the fleet that is asked to accept one. It stays the batch's home, so a line that fits only there waits, and the batch goes back.
+
+| Other way | Verdict, by reasoning |
+| --- | --- |
+| Pass a batch only to a fleet that is ready | It mends the tester's script, but not a fleet that loses its devices afterwards. The shorter fleet would be the home, and fail the long lines |
+| Go by the neighbours' `is_ready` | Each front hears that for itself, so two fleets could each leave the job to the other. It also flips with the queue's length |
+| Read the card's `uncovered_slices` | Those figures change all the time, and only leaders have them |
+
+**Its cost.** A move repeats the prefill of what was running. A job that fits only the stalled fleet waits, even if it would never have picked the missing slice. A fleet that is covered but full still keeps its batches. A response that an engine has taken moves only to a fleet with its version.
+
+**Found on the way, by reading.** A stream of a job that moved to another fleet read the store in a loop without a pause, until the job ended. It now reads every 2 s.
+
+**Its tests.** The two with `lacks_devices` in the same file, `test_a_fleet_is_stalled_from_when_it_has_long_lacked_a_slice_until_it_has_all`, and `tests/cluster/test_moving_jobs.py` with real processes.

@@ -10,4 +10,4 @@
 
 **Test.** Those with `retry` and `alias` in `tests/front/fleets/test_later_changes.py`.
 
-**Cost and what is left.** A signed id does not say which model took it. So once a cluster has a closed fleet, an open fleet gives 410 for an unfinished reply to an alias under such an id. Stored answers are still given.
+**Cost and what is left.** That also refused an open model's retry after a new name, so an id [now says whether a closed fleet took it](a-job-for-the-default-model-got-its-successor.md). One of 0.4.0 does not, and keeps this rule. Stored answers are still given.

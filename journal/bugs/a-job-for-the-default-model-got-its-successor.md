@@ -12,4 +12,19 @@
 
 **Cost and what is left.** Such a job now fails with `model_not_found` if no fleet has its model. In a cluster of one open fleet, every name still means whichever model that serves.
 
-**Open, and made by this fix.** A model-run tester changed `served_model_name` in one of two fleets, with the same version. Waiting jobs that named no model failed with `model_not_found`, since they ask for the old name. Beside a closed fleet, a broken stream's retry got a 410 that calls its version retired. `Home` should keep the accepting version, and an id whether a closed fleet took it. The fix stays, since the old bugs were a wrong answer and a leak.
+**A fault of the fix.** A model-run tester changed `served_model_name` in one of two fleets, with the same version. Waiting jobs that named no model failed with `model_not_found`, since they ask for the old name. So did those that gave the old name. Beside a closed fleet, a broken stream's retry got a 410 that calls its version retired.
+
+**Its cause.** A job knew its model only by name, so a new name looked like a successor. An id did not say whether a closed fleet took it, so an open fleet had to refuse any name that it did not know.
+
+**Its fix.** `Home` keeps the version that accepted the job. That very version answers it under any name, in its own fleet or in a twin that was renamed alike, unless the fleet was opened or closed. The answer has the name under which the job was accepted.
+An idempotency record says whether its fleet was closed, and so does one bit of a signed id. Any fleet with the version may end what an open one began. Only a closed fleet's records grow: an open fleet's is known by its revision.
+
+| Other way | Verdict, by reasoning |
+| --- | --- |
+| A card remembers its former names | It would serve 0.4.0's jobs too. But to replace a model, an operator renames and then publishes, and the successor would answer |
+| Compare the manifests' names | All toys have one, and so may two fine-tunes |
+| Any fleet with the version stands in | Two names for the same weights may be meant to keep requests apart |
+
+**What is left.** A job fails if both the name and the version have changed, since nothing tells that from a successor. Jobs and ids of 0.4.0 have neither new fact, and keep the stricter rules. A signed id does not say its name, so it gets 409 if a twin with another version keeps the old name.
+
+**Its tests.** `tests/front/fleets/test_renaming.py`, and `tests/cluster/test_moving_jobs.py` with real processes.

@@ -8,6 +8,10 @@
 
 **Cost.** Such a batch holds up the next publish on a fleet with room for only two versions, as a response does. A batch's acceptance reads the first part of its file, also with one fleet.
 
-**What remains.** If the first line names no version, a later line that does still gets 404 after a publish. Reading all lines at the acceptance would cost up to 200 MB for each batch.
+**Later lines.** If the first line named no version, a later line that did still got 404 after a publish. Reading all lines at the acceptance would cost up to 200 MB for each `POST`, and reading them once the batch runs would race a publish.
+An upload already splits its file into lines, so it now notes the versions that they name, by one search of the bytes. A batch keeps its home's version if that is among them. This does not tie the batch to fleets with that version, so its other lines still run at a stand-in.
+A false match, such as a `model` in a line's metadata, only keeps a version for longer. The test is `test_a_later_line_keeps_the_version_that_it_names_through_a_publish`.
+
+**What remains.** A file of 0.4.0 has no such note, and a batch of 0.4.0 does not say which version accepted it (`tests/open/test_old_batches.py`). The upgrade could read all open batches' files, which was not tried. A version that is written with JSON's escapes, or comes after 64 others, is not noted.
 
 **Test.** `test_a_batch_that_names_its_version_outlasts_a_publish`.

@@ -18,7 +18,7 @@ from shoal.cluster.state import (
 from shoal.config.settings import Address, Settings
 from shoal.config.tls import peer_security, stewards_token
 from shoal.repair.kinds import UNKNOWN, kind_of
-from shoal.steward.cards import AWAY_S, RENEW_EVERY_S, Cards
+from shoal.steward.cards import AWAY_S, RENEW_EVERY_S, STALLED_S, Cards
 from shoal.steward.planner import FIRST_STATE
 from shoal.store import backup, election, identity
 from shoal.store.fleets import FleetStore
@@ -48,6 +48,22 @@ async def test_the_chores_pass_to_the_next_fleet_while_the_first_is_away():
     assert asia_does_them(asia) and asia_does_them(successor)
     await run(RENEW_EVERY_S + 1, main=main, asia=successor)
     assert not asia_does_them(successor)
+
+
+async def test_a_fleet_is_stalled_from_when_it_has_long_lacked_a_slice_until_it_has_all():
+    main, asia = (Cards(store, name, ()) for store in [MemoryStore()] for name in ("main", "asia"))
+
+    def is_stalled(cards, uncovered, elapsed_s):
+        return cards.is_stalled(lambda: uncovered, elapsed_s)
+
+    await run(1, main=main)
+    assert not is_stalled(main, ["slice"], STALLED_S)  # Alone, it has nobody to tell.
+    await run(2, main=main, asia=asia)
+    rounds = [(["slice"], STALLED_S - 1), ([], 1), (["slice"], STALLED_S - 1), (None, 60), (["slice"], 1)]
+    assert [is_stalled(main, *each) for each in rounds] == [False, False, False, False, True]
+    successor = Cards(main._store, "main", (Fleet("main", is_stalled=True),))
+    await run(1, main=successor)
+    assert [is_stalled(successor, each, 1) for each in (None, ["slice"], [])] == [True, True, False]
 
 
 async def test_a_lone_fleet_writes_its_card_once():

@@ -12,6 +12,7 @@ from shoal.store.base import Record, Store
 READ_EVERY_S = 1.0
 RENEW_EVERY_S = 2.0  # Only beside other fleets.
 AWAY_S = 15.0  # Longer than a fleet takes to replace its leader while the store replaces its primary.
+STALLED_S = 15.0  # A device that restarts is back sooner, and a job that moves needs its prefill again.
 
 
 class Cards:
@@ -22,6 +23,8 @@ class Cards:
         self._records: dict[str, Record] = {}
         self._silent_s = {fleet.name: AWAY_S for fleet in inherited if fleet.is_away}
         self._unread_s, self._unwritten_s = math.inf, 0.0
+        was_stalled = any(fleet.name == name and fleet.is_stalled for fleet in inherited)
+        self._uncovered_s = STALLED_S * was_stalled
 
     @property
     def all(self) -> list[Card]:
@@ -43,6 +46,12 @@ class Cards:
                 for name, record in records.items()
             }
             self._records, self._unread_s = records, 0.0
+
+    def is_stalled(self, uncovered: Callable[[], list[str] | None], elapsed_s: float) -> bool:
+        """Of this fleet, if it has others to tell. A leader that can't say what is `uncovered` gives None."""
+        if (slices := uncovered() if len(self._records) > 1 else []) is not None:
+            self._uncovered_s = self._uncovered_s + elapsed_s if slices else 0.0
+        return self._uncovered_s >= STALLED_S
 
     async def write(self, fleet: Fleet, figures: Callable[[], Figures]) -> bool:
         """False if the store may say otherwise. Nothing that rests on this card may be written then."""

@@ -215,7 +215,8 @@ class Leader:
             )
         planned = self._planner.step(state, beats, wanted, elapsed_s, is_staged)
         roster = self._planner.roster
-        if not await cards.write(self._card_for(planned, roster), partial(self._figures, roster)):
+        own = replace(self._card_for(planned, roster), is_stalled=cards.is_stalled(self.uncovered, elapsed_s))
+        if not await cards.write(own, partial(self._figures, roster)):
             return
         planned = replace(planned, fleets=tuple(card.fleet for card in cards.all))
         if planned != state:

@@ -58,9 +58,9 @@ async def ended(client, id):
     return shown
 
 
-async def new_batch(client, body):
-    line = json.dumps({"custom_id": "1", "body": body}).encode()
-    file = await client.files.create(file=("lines", line), purpose="batch")
+async def new_batch(client, *bodies):
+    lines = "\n".join(json.dumps({"custom_id": str(id), "body": body}) for id, body in enumerate(bodies, 1))
+    file = await client.files.create(file=("lines", lines.encode()), purpose="batch")
     order = {"endpoint": "/v1/chat/completions", "completion_window": "24h"}
     return (await client.batches.create(input_file_id=file.id, **order)).id
 

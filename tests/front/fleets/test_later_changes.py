@@ -1,8 +1,14 @@
 """Models, contexts and cards change while a job waits, or before a request is retried."""
 
+import asyncio
+import json
+from types import SimpleNamespace
+
 import openai
 import pytest
+from msgspec.structs import replace
 
+from shoal.front.jobs import streams
 from tests.front.fleets.test_decisions import (
     TWO_VERSIONS,
     change_card,
@@ -16,7 +22,7 @@ from tests.front.fleets.test_decisions import (
 )
 from tests.front.fleets.test_forwarding import ONE_MODEL, code_of
 from tests.front.jobs.clients import job, sdk
-from tests.front.scripted import chat
+from tests.front.scripted import TIMEOUT_S, chat, until
 
 
 async def break_off(rig, body, id, front):
@@ -25,6 +31,14 @@ async def break_off(rig, body, id, front):
         await rig.next_stream()
     rig.script(automatic=True)
     return broken.headers["X-Request-Id"]
+
+
+def publish_beside(rig, version):
+    """In the near fleet, whose last version has yet to retire."""
+    role = rig.roles[0]
+    role.map = replace(role.map, versions=[*role.map.versions, version], serving=version)
+    rig._followers[0](role.map)
+    change_card(rig, 0, versions=tuple(role.map.versions), serving=version)
 
 
 @pytest.mark.parametrize("id", ["given", None])
@@ -134,3 +148,63 @@ async def test_a_batch_whose_first_line_may_misspell_a_closed_model_is_refused(r
     async with sdk(rig.urls[0]) as client:
         with pytest.raises(openai.NotFoundError, match="first line"):
             await new_batch(client, chat(model=name))
+
+
+@pytest.mark.parametrize("is_stalled_at_first", [False, True])
+async def test_a_batch_leaves_the_longest_fleet_while_that_lacks_devices(rig, is_stalled_at_first):
+    """A line that fits only there waits for it."""
+    await rig.arrange(*ONE_MODEL)
+    await shrink(rig, 0, 40)
+    await rig.fill(1)
+    change_card(rig, 1, is_stalled=is_stalled_at_first)
+    async with asyncio.timeout(TIMEOUT_S), sdk(rig.urls[0]) as client:
+        id = await new_batch(client, chat(max_tokens=2), chat(max_tokens=60))
+        assert bool(rig.fronts[0]._jobs.runner.tasks) == is_stalled_at_first
+        change_card(rig, 1, is_stalled=True)
+        while not (counts := (await client.batches.retrieve(id)).request_counts).completed:
+            await asyncio.sleep(0.02)
+        assert not counts.failed and rig.chats_at() == ["c0"]
+        change_card(rig, 1, is_stalled=False)
+        make_room(rig, 1)
+        while (batch := await client.batches.retrieve(id)).status != "completed":
+            await asyncio.sleep(0.02)
+    assert batch.request_counts.completed == 2 and rig.chats_at() == ["c1"]
+
+
+async def test_a_followed_job_leaves_a_fleet_that_lacks_devices_and_its_stream_rests(rig, monkeypatch):
+    await rig.arrange(*ONE_MODEL)
+    await rig.fill(1)
+    rig.script(automatic=False)
+    rig.roles[1].neighbours, far, rests = {}, rig.fronts[1]._jobs, []
+
+    async def rest(for_s):
+        rests.extend([for_s] * bool(for_s))
+        await asyncio.sleep(0.01)
+
+    monkeypatch.setattr(streams, "asyncio", SimpleNamespace(**vars(asyncio) | {"sleep": rest}))
+    async with asyncio.timeout(TIMEOUT_S), sdk(rig.urls[1]) as client:
+        events = await client.responses.create(**job(), stream=True)
+        change_card(rig, 1, is_stalled=True)
+        await until(lambda: rests and not far.runner.tasks)
+        (await rig.next_stream()).send()
+        assert [event async for event in events][-1].response.output
+
+
+@pytest.mark.parametrize("spell", [str, str.upper, lambda version: version[:12]])
+async def test_a_later_line_keeps_the_version_that_it_names_through_a_publish(rig, spell):
+    old, new = (model.version for model in rig.models)
+    await rig.fill(0)
+    async with asyncio.timeout(TIMEOUT_S), sdk(rig.urls[0]) as client:
+        await client.batches.cancel(await new_batch(client, chat(), chat(model=new)))
+        assert not rig.roles[0].busy_versions()
+        id = await new_batch(client, chat(), chat(model=spell(old)))
+        assert rig.roles[0].busy_versions() == [old]
+        publish_beside(rig, new)
+        make_room(rig, 0)
+        while (batch := await client.batches.retrieve(id)).status != "completed":
+            await asyncio.sleep(0.02)
+        assert batch.request_counts.failed == 0
+        results = map(json.loads, (await client.files.content(batch.output_file_id)).text.splitlines())
+    versions = {each["custom_id"]: each["response"]["body"]["system_fingerprint"] for each in results}
+    assert versions == {"1": new, "2": old}
+    await until(lambda: not rig.roles[0].busy_versions())

@@ -38,6 +38,12 @@ class Home(NamedTuple):
     is_closed: bool = False
     listing: Listing = Listing()
     caller: str = ""  # The coordinator that forwarded the job.
+    version: str = ""  # That the fleet served. It is this model under any name. Not said before 0.4.1.
+    keeps_version: bool = False  # Some line of the batch names it, so it must not retire.
+
+    @property
+    def kept_version(self) -> str:
+        return self.version if self.keeps_version else ""
 
     def fill(self, wish: Wish) -> Wish:
         """Among several models, a job that names none means the one that accepted it."""
@@ -108,19 +114,19 @@ def longest(fleets: Sequence[Fleet]) -> list[Fleet]:
 def ways(
     fleets: Iterable[Fleet], own: str, is_ready: bool, neighbours: Mapping[str, Neighbour]
 ) -> list[Way | None]:
-    """None is this front. Fleets that are ready come first, and of those the nearest."""
-    ranked: list[tuple[bool, float, Sequence[Way | None]]] = []
+    """None is this front. Fleets that are ready come first and stalled ones last, each by nearness."""
+    ranked: list[tuple[bool, bool, float, Sequence[Way | None]]] = []
     for fleet in fleets:
         heard = [each for each in fleet.entrances if each.coordinator in neighbours]
         if fleet.name == own:
-            ranked.append((not is_ready, -math.inf, [None]))
+            ranked.append((not is_ready, fleet.is_stalled, -math.inf, [None]))
         elif heard:
             random.shuffle(heard)
             heard.sort(key=lambda each: not neighbours[each.coordinator].is_ready)
             nearest_ms = min(neighbours[each.coordinator].round_trip_ms for each in heard)
             some = [Way(fleet.name, each) for each in heard[:TRIED_IN_A_FLEET]]
-            ranked.append((not neighbours[heard[0].coordinator].is_ready, nearest_ms, some))
-    return [way for *_, some in sorted(ranked, key=lambda each: each[:2]) for way in some]
+            ranked.append((not neighbours[heard[0].coordinator].is_ready, fleet.is_stalled, nearest_ms, some))
+    return [way for *_, some in sorted(ranked, key=lambda each: each[:3]) for way in some]
 
 
 def for_device(device: str, own: str, fleets: Sequence[Fleet], may_be_invited: bool = True) -> list[Fleet]:
@@ -141,8 +147,13 @@ def for_device(device: str, own: str, fleets: Sequence[Fleet], may_be_invited: b
 
 
 def is_like(home: Home, fleet: Fleet, fleets: Sequence[Fleet]) -> bool:
+    """A fleet that has changed only its model's name still has that model. So have its twins."""
     if home.model:
-        return (fleet.model, fleet.is_closed) == (home.model, home.is_closed)
+        has_its_version = fleet.serving == home.version and any(
+            (each.name, each.model, each.serving) == (home.fleet, fleet.model, home.version)
+            for each in fleets
+        )
+        return fleet.is_closed == home.is_closed and (fleet.model == home.model or has_its_version)
     # A job from before there were fleets names no model, and its fleet may have got a name since.
     model = next((each.model for each in fleets if each.name == home.fleet), default_model(fleets))
     return bool(model) and fleet.model == model and (fleet.is_closed or not home.is_closed)
@@ -151,7 +162,8 @@ def is_like(home: Home, fleet: Fleet, fleets: Sequence[Fleet]) -> bool:
 def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None:
     """The fleet that runs a job, which may be bound to a `version`. None if it must wait for one.
 
-    Its own comes first, and then the one with the longest context. If none can, its own gives the cause.
+    Its own comes first, and then the one with the longest context, but a stalled one after all others.
+    If none can, its own gives the cause.
     """
     own = next((fleet for fleet in fleets if fleet.name == home.fleet), None)
     if version:
@@ -161,7 +173,7 @@ def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None
         able = [fleet for fleet in fleets if is_like(home, fleet, fleets)]
 
     def rank(fleet: Fleet) -> tuple[int, ...]:
-        return fleet is not own, -fleet.context, not own or fleet.serving != own.serving
+        return fleet.is_stalled, fleet is not own, -fleet.context, not own or fleet.serving != own.serving
 
     if live := [fleet for fleet in able if not fleet.is_away]:
         return min(live, key=rank)

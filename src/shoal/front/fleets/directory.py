@@ -7,7 +7,7 @@ from shoal.front import errors
 from shoal.front.accounts.keys import Account
 from shoal.front.fleets import choice
 from shoal.front.fleets.choice import Home, Listing, Wish
-from shoal.front.ids.records import patiently
+from shoal.front.ids.records import IdempotencyRecord, patiently
 from shoal.model.format import Model
 from shoal.process.role import Role
 from shoal.store.base import Store
@@ -67,7 +67,7 @@ class Fleets:
         """The last word, whatever has led the request here. A job, which has a `home`, is not forwarded."""
         if wish.is_unlisted:
             raise errors.model_not_found("No such model is served: see /v1/models.")
-        if wish.model not in ("", self.name_of(model)):
+        if wish.model not in ("", self.name_of(model), home and self._accepted_as(model, home)):
             if home and self._card.model != wish.model:
                 if wish.model == home.model:
                     self._wait_for(self._alike(home))
@@ -80,18 +80,22 @@ class Fleets:
         if not model.version.startswith(wish.version):
             raise errors.model_not_found(f"That version is not served. Version {model.version} is.")
 
-    async def check_retry(self, wish: Wish, taken_as: str, model: Model, is_job: bool) -> None:
+    async def check_retry(
+        self, wish: Wish, id_record: IdempotencyRecord, taken_as: str, model: Model, is_job: bool
+    ) -> None:
         """Two models may have one version. A name that is no longer listed may have been a closed model's."""
         name, is_closed = self.name_of(model), self._role.settings.closed
         if wish.is_unlisted:
-            if is_closed or not taken_as or choice.read_wish(taken_as, False, Listing((name,))).model:
+            is_own = not taken_as or choice.read_wish(taken_as, False, Listing((name,))).model
+            if is_closed or is_own or id_record.was_open:
                 return
         elif is_job or wish.model in ("", name):
             return
         for each in choice.for_retry(wish, model.version, await self._latest()):
             if each.name != self.own and (each.is_closed if wish.is_unlisted else each.model == wish.model):
                 raise errors.Elsewhere(model.version, f"The id's model is at the fleet {each.name}.")
-        raise errors.version_gone(model.version)
+        if not id_record.was_open:
+            raise errors.version_gone(model.version)
 
     async def check_not_elsewhere(self, version: str) -> None:
         """Before a version that this fleet lacks is called gone."""
@@ -146,13 +150,16 @@ class Fleets:
         listing = choice.listing_of(self.all)
         if wish.model and wish.model not in listing.models:
             listing = listing._replace(models=(wish.model, *listing.models))
-        return Home(self.own, self._card.model, self._role.settings.closed, listing, caller)
+        own = self._card
+        return Home(self.own, own.model, self._role.settings.closed, listing, caller, own.serving or "")
 
     def longest_like(self, home: Home, wish: Wish) -> Home:
-        """For a batch, whose lines are yet to be read. While that fleet is away, another stands in."""
+        """For a batch, whose lines are yet to be read. Another stands in while that fleet can't run it."""
         alike = [each for each in choice.for_new(wish, self.all) if choice.is_like(home, each, self.all)]
-        names = [each.name for each in choice.longest(alike)]
-        return home._replace(fleet=names[0]) if names and home.model and home.fleet not in names else home
+        longest = choice.longest(alike)
+        if not (longest and home.model) or any(each.name == home.fleet for each in longest):
+            return home
+        return home._replace(fleet=longest[0].name, version=longest[0].serving or "")
 
     def keeper(self, home: Home, version: str) -> str:
         """The fleet that runs a job from there, or that it waits for."""
@@ -168,12 +175,21 @@ class Fleets:
     def _card(self) -> Fleet:
         return next((each for each in self.all if each.name == self.own), Fleet(self.own))
 
+    def _accepted_as(self, model: Model, home: Home) -> str:
+        """The name that this very version had when it accepted a job, if it did."""
+        is_its_fleet = home.fleet == self.own or choice.is_like(home, self._card, self.all)
+        is_unchanged = (model.version, self._role.settings.closed) == (home.version, home.is_closed)
+        return home.model if is_its_fleet and is_unchanged else ""
+
     def _alike(self, home: Home) -> list[Fleet]:
         return [each for each in self.all if choice.is_like(home, each, self.all)]
 
     def _wait_for(self, fleets: Iterable[Fleet]) -> None:
-        if names := [each.name for each in fleets]:
-            raise errors.fleets_away(names)
+        awaited = list(fleets)
+        if stalled := [each.name for each in awaited if each.is_stalled and not each.is_away]:
+            raise errors.unavailable(f"the fleet {' or '.join(stalled)} lacks devices")
+        if awaited:
+            raise errors.fleets_away(each.name for each in awaited)
 
     async def _latest(self) -> list[Fleet]:
         return await patiently(lambda: self._reads.ask(None, share=0))

@@ -90,6 +90,7 @@ class Batches:
         if request_id:
             id = _id(await admission.reserve_for_batch(account.name, request_id, content, now_s), content)
         runs_s = deadline_s - min(CLOSING_SHARE * deadline_s, MAX_CLOSING_S)
+        home = self._router.fleets.longest_like(self._router.home_for(request, wish), wish)
         own = BatchJob(
             id=id,
             name=Name.new(key_of("batch", account.name, id), now_s + lasts_s),
@@ -104,7 +105,7 @@ class Batches:
             store_id=self._storage.folder_wait.store_id,
             key_stamp=key_stamp_of(account),
             due=self._runner.clock.uptime_in(runs_s),
-            home=self._router.fleets.longest_like(self._router.home_for(request, wish), wish),
+            home=home._replace(keeps_version=home.version.startswith(file.versions)),
         )
         with self._runner.withdrawals.on_failure(own):
             batch = await self._runner.accept("batch", own)
@@ -167,7 +168,8 @@ class Batches:
         """A batch runs in one fleet, which its first line's `wish` decides. None if that is this one."""
         fleets = self._router.fleets
         able, body = choice.for_new(wish, fleets.all), msgspec.json.encode(order)
-        for some in choice.longest(able), able:
+        working = [fleet for fleet in able if not fleet.is_stalled]
+        for some in choice.longest(working or able), able:
             far = await self._router.pass_on(request, some, body, wish)
             if far is not None or not some or any(fleet.name == fleets.own for fleet in some):
                 return far

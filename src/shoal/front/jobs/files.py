@@ -20,7 +20,7 @@ from shoal.front.http import BODY_TIMEOUT_S, confirm, json_response
 from shoal.front.ids.records import patiently
 from shoal.front.jobs import objects
 from shoal.front.jobs.clock import Clock
-from shoal.front.jobs.lines import MAX_FILE_BYTES, Splitter, check_format
+from shoal.front.jobs.lines import MAX_FILE_BYTES, Splitter, check_format, with_versions
 from shoal.front.jobs.records import BatchJob, Claim, Content, File, Name, key_of, keys_of, new_id
 from shoal.front.jobs.storage import PART_BYTES, YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled, not_found
 from shoal.ingress.fair_queue import has_room
@@ -134,6 +134,7 @@ class _Upload:
         self._id = new_id("file-", self._now_s)
         self._name, self._content = self._name_for(KEPT_S), Content()
         self._splitter = Splitter()
+        self._versions: tuple[str, ...] = ()
 
     async def receive(self, request: web.Request) -> File:
         filename, expiry = None, {}
@@ -170,6 +171,7 @@ class _Upload:
             expires_s=int(self._now_s) + kept_s,
             lines=self._splitter.count,
             due=self._uptime.after(kept_s),
+            versions=self._versions,
         )
 
     async def discard(self) -> None:
@@ -194,6 +196,7 @@ class _Upload:
             lines = self._splitter.feed(data)
             if lines and len(lines) == self._splitter.count:
                 check_format(lines[0])
+            self._versions = with_versions(self._versions, lines)
             if not data:
                 return
             await confirm(request)

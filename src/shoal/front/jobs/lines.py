@@ -1,6 +1,7 @@
 """A batch's file as lines, and a line as a request. No I/O."""
 
 import codecs
+import re
 from typing import NamedTuple
 
 from shoal.api.canonical import raw_fields
@@ -12,7 +13,9 @@ MAX_LINES = 50_000
 MAX_LINE_BYTES = MAX_BODY_BYTES
 MAX_BLANK_LINES = 4 * MAX_LINES
 MAX_CUSTOM_ID_CHARS = 512
+MAX_VERSIONS = 64  # That are noted of one file. A fleet serves only one of them.
 
+_NAMED_VERSION = re.compile(rb'"model"\s*+:\s*+" *+([0-9a-fA-F]{12})')
 _OTHER_FORMATS = {
     (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE, b"{\0", b"\0"): "it is UTF-16 or UTF-32",
     (b"\x1f\x8b", b"PK\x03\x04", b"BZh", b"\xfd7zXZ", b"\x28\xb5\x2f\xfd"): "it is compressed",
@@ -54,6 +57,12 @@ class Splitter:
 
 def _too_many_lines() -> ApiError:
     return ApiError(413, "too_large", f"A file may have {MAX_LINES:,} lines.", param="file")
+
+
+def with_versions(known: tuple[str, ...], lines: list[Line]) -> tuple[str, ...]:
+    """Adds the beginnings of the versions that these lines seem to name. To parse them would take longer."""
+    named = (each.decode().lower() for line in lines for each in _NAMED_VERSION.findall(line.text))
+    return tuple(dict.fromkeys([*known, *named]))[:MAX_VERSIONS]
 
 
 def check_format(first: Line) -> None:

@@ -210,6 +210,7 @@ class File(Head, frozen=True, kw_only=True):
     lines: int = 0
     last_batch: str = ""  # Each new batch writes its id here, so that no delete overlooks it.
     due: Uptime | None = None  # When it expires, at the machine that took it.
+    versions: tuple[str, ...] = ()  # The beginnings of those that its lines name. Not said before 0.4.1.
 
     @property
     def ends_s(self) -> float:

@@ -225,8 +225,9 @@ class Requester:
         account = await self.account(batch.account, batch.key_stamp)
         attempt = attempt_at(account, None, _parse(body, kind), body, progress.trace, True)
         attempt.line_id, attempt.home = id, batch.home
-        if (pinned := attempt.request.pinned_version) and batch.version.startswith(pinned):
-            attempt.held_version = batch.version
+        kept = batch.version or batch.home.kept_version
+        if (pinned := attempt.request.pinned_version) and kept.startswith(pinned):
+            attempt.held_version = kept
         try:
             async with asyncio.timeout(None) as timeout:
                 self._spare[attempt] = timeout

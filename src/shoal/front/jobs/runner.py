@@ -84,11 +84,11 @@ class Runner:
     @property
     def versions(self) -> set[str]:
         """Those that jobs may yet run on. The queue entry of one that can't be read outlasts its deadline."""
-        queue_entries = self.roster.queue_entries.values()
         return {
-            queue_entry.version
-            for queue_entry in queue_entries
-            if queue_entry.version and self._may_run(queue_entry)
+            version
+            for queue_entry in self.roster.queue_entries.values()
+            if (version := queue_entry.version or queue_entry.home.kept_version)
+            and self._may_run(queue_entry)
         }
 
     async def left_s(self, job: Job | QueueEntry) -> float:

@@ -25,6 +25,7 @@ MAX_STREAMS = 20_000  # An account may have as many as it leaves free.
 MAX_JOB_STREAMS = 8
 UNFIT_S, STALLED_TICKS = 5.0, 5  # A front that can't serve for so long sends stalled streams elsewhere.
 CONFIRM_TICKS = 5  # Of a waiting stream's key.
+MOVED_POLL_S = 2.0  # Of the store, for the end of a job that has gone to another fleet.
 PIECES_A_TURN = 256  # Of the loop, also where `starting_after` leaves them unsent.
 
 
@@ -107,6 +108,7 @@ class Streams:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(await self._runner.left_s(job)):
                     await self._send_while_open(stream, job)
+                    await self._rest_if_moved(job)
             job = await self._refresh(job)
         if not stream.has_begun.is_set():
             await stream.confirm()
@@ -125,6 +127,12 @@ class Streams:
             if stream.progress.transcript and stream.has_begun.is_set():
                 await self._catch_up(stream, stream.progress.transcript)
             await stream.has_news.wait()
+
+    async def _rest_if_moved(self, job: ResponseJob) -> None:
+        if not await self._runner.keeps(job):
+            if self._is_stopping:
+                raise errors.unavailable(self._obstacle)
+            await asyncio.sleep(MOVED_POLL_S)
 
     async def _confirm(self, stream: _Stream) -> None:
         """A job may wait for a day, and outlasts its key. While the store is away, the stream waits."""
