@@ -30,6 +30,7 @@ from shoal.wire.chat_messages import Load
 LAYERS, RAMP_S, DRAFTS_A_PASS, MOST_TOKENS = 60, 60, 4.4, 450
 REPLY_TOKENS, THINK_S = LogNormal(80, 400), LogNormal(10, 40)
 ROW_S, SPLIT_ROW_S = 0.0027, 0.0008  # What a draft adds to a layer: in its token's bundle, and in its own.
+REPLIES_SHARE = 0.3  # Of all rows.
 EMPTY_SHARE = 0.6  # Of a pass's time, as the ramp begins.
 PASS_SPREAD, ENGINE_SPREAD, CHECK_SPREAD = 0.04, 0.04, 0.33
 SWELL, SWELL_S = 0.06, 47  # The whole fleet is slower and quicker in turn.
@@ -77,7 +78,9 @@ class Engine:
         load = float(np.interp(self.world.now, (-RAMP_S, 0), (0, 1)))
         of_idle = 1 + load * (options.of_idle - 1)
         self.drafting.review(
-            Conditions(DRAFTS_A_PASS, of_idle, cadence.mean_burst, 0.0, 0.0, load * options.busy, load)
+            Conditions(
+                DRAFTS_A_PASS, of_idle, cadence.mean_burst, 0.0, 0.0, load * options.busy, load, REPLIES_SHARE
+            )
         )
 
     def _sample(self, reply, tokens):

@@ -116,9 +116,9 @@ def drafting_cadence(decode_s, lag_s=0.8):
     return cadence
 
 
-@pytest.mark.parametrize("decode_s", [1.0, 3.0])
-def test_drafts_hold_a_first_token_for_a_second_more_however_long_a_pass_is(decode_s):
-    assert release_at(drafting_cadence(decode_s), 7.0, math.inf) == pytest.approx(7.0 + 0.8 + 1.0)
+@pytest.mark.parametrize(("decode_s", "extra_s"), [(1.0, 1.0), (2.0, 1.0), (4.0, 2.0), (30.0, 2.5)])
+def test_drafts_add_only_a_second_or_half_a_long_pass_to_a_first_tokens_hold(decode_s, extra_s):
+    assert release_at(drafting_cadence(decode_s), 7.0, math.inf) == pytest.approx(7.0 + 0.8 + extra_s)
 
 
 def test_where_passes_are_long_a_young_reply_survives_a_failed_draft_before_any_token_was_late():

@@ -169,6 +169,7 @@ class Engine:
             replies_per_s=self._budget.replies_per_s,
             life=self._life,
             pace_s=chats.scheduler.cadence.wanted_pace_s,
+            spent_per_s=self._budget.spent_per_s,
         )
 
     def metrics(self) -> dict[str, float]:

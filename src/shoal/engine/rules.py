@@ -101,10 +101,10 @@ class Rules:
     burst_stretch: float = 0.65  # With drafts it is at least this, if first tokens are not held,
     slack_decodes: float = 1.5  # and e times less for each so many decodes that they are.
     own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
-    first_burst_decodes: float = 1.5  # Where drafts bring tokens in bursts, the holds grow by these.
-    burst_decodes: float = 6.0
-    longest_first_burst_s: float = 1.0  # A first token's grows by no more than this,
-    longest_decode_s: float = 3.0  # and for the others' a decode counts as no longer than this.
+    first_decodes_s: tuple[float, ...] = 0.0, 2 / 3, 2.0, 5.0  # If drafts' bursts are so far apart,
+    first_bursts_s: tuple[float, ...] = 0.0, 1.0, 1.0, 2.5  # a first token is held so much longer,
+    burst_decodes: float = 6.0  # and later ones by at most so many decodes,
+    longest_decode_s: float = 3.0  # of at most this length.
     ending_haste: float = 32.0  # A reply that is all checked leaves at so many times its usual pace.
 
     # Drafts.

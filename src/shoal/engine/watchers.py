@@ -12,7 +12,16 @@ from shoal.wire.chat_messages import Changes, GossipMessage, Load, Watch
 
 WHOLE_REPORTS = 4  # So many watchers get the whole load each time, in turn.
 # These fields change all the time, and some watchers need them no sooner than with a whole load.
-UNHURRIED_AT_FRONTS = {"layer_s", "idle_layer_s", "fullness", "dispatchers_busy", "busy", "replies_per_s"}
+UNHURRIED_AT_FRONTS = {
+    "layer_s",
+    "idle_layer_s",
+    "fullness",
+    "dispatchers_busy",
+    "busy",
+    "replies_per_s",
+    "pace_s",
+    "spent_per_s",
+}
 UNHURRIED_ELSEWHERE = UNHURRIED_AT_FRONTS | {
     "waiting",
     "backlog_tokens",

@@ -134,6 +134,7 @@ class Load(Message):
     replies_per_s: float = 0.0  # Their passes.
     life: int = 0  # Drawn when the engine starts. So one that was only silent can be told from one that died.
     pace_s: float = 0.0  # The gap at which its release buffer would stream a reply that has little in hand.
+    spent_per_s: float = 0.0  # The tokens of prompts and batch work that it has lately sent.
 
 
 class Changes(Message):

@@ -71,6 +71,7 @@ class Budget:
         self.allowances = {kind: Allowance(rules) for kind in Kind}
         self.owed_batch_tokens = 0.0  # What is left of its share of replies' tokens.
         self.replies_per_s = 0.0  # Their passes.
+        self.replies_share = 1.0  # Of the rows that all engines have lately sent.
         self.drafts_a_pass = float(rules.most_drafts)
         self.slowdown = 0.0  # Its replies' time at a layer, over an idle fleet's. 0 without replies.
         self._held_reviews = 0  # Through so many in a row, prompts have waited for it here,
@@ -88,6 +89,10 @@ class Budget:
         return self._held_reviews > 0
 
     @property
+    def spent_per_s(self) -> float:
+        return sum(allowance.spent_per_s for allowance in self.allowances.values())
+
+    @property
     def short_prompt_tokens(self) -> int:
         """Most of a crowd's prompts would pass as short, and slow those who are reading."""
         tokens = self._rules.short_prompt_tokens
@@ -103,7 +108,9 @@ class Budget:
         elapsed_s = max(elapsed_s, self._rules.prefill_budget_s)
         self._note_replies(usage, elapsed_s)
         self._note_owed_batch(others, elapsed_s)
-        self._allow_drafts(max(fleet.load * self._replies_share(usage), usage.busy), elapsed_s)
+        self._note_replies_share(usage, others)
+        # A slow layer makes every pass long, which is when drafts save most.
+        self._allow_drafts(max(fleet.usual_load * self.replies_share, usage.busy), elapsed_s)
         if fleet.unit_s and fleet.tokens_per_s:
             self._allow_tokens(self._spare(usage, others, elapsed_s), elapsed_s)
         else:
@@ -191,11 +198,13 @@ class Budget:
             allowance.tokens_per_s = max(tokens_per_s, floors_per_s[kind])
             allowance.most_flying_tokens = allowance.tokens_per_s * flight_s
 
-    def _replies_share(self, usage: Usage) -> float:
-        """Of the rows that it has lately sent. A few rows of prompts can't be what fills a fleet."""
-        others_per_s = sum(allowance.spent_per_s for allowance in self.allowances.values())
-        least_per_s = self._rules.least_believed * self.fleet.tokens_per_s / self.engines
-        return 1 - others_per_s / max(self.replies_per_s * usage.rows_a_bundle + others_per_s, least_per_s, 1)
+    def _note_replies_share(self, usage: Usage, others: Collection[Load]) -> None:
+        """A few rows of prompts can't be what fills a fleet."""
+        passes_per_s = self.replies_per_s + sum(other.replies_per_s for other in others)
+        spent_per_s = self.spent_per_s + sum(other.spent_per_s for other in others)
+        least_per_s = self._rules.least_believed * self.fleet.tokens_per_s
+        rows_per_s = max(passes_per_s * usage.rows_a_bundle + spent_per_s, least_per_s, 1)
+        self.replies_share = 1 - spent_per_s / rows_per_s
 
     def _allow_drafts(self, load: float, elapsed_s: float) -> None:
         """They fade and never switch off at once, since every reader would then wait for a whole pass."""

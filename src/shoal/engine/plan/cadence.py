@@ -68,6 +68,7 @@ class Cadence:
         self.unpaced_gaps = Recent()  # Between the checks of a chat's tokens.
         self.decode_s = 0.0  # The median of the latest.
         self.delay_s = self.first_delay_s = 0.0  # The longest hold, and a first token's, without drafts.
+        self._first_burst_s = 0.0  # What drafts add to that.
         self.mean_burst = 1.0
         self.pace_s = self._least_pace_s = 0.0
         self.wanted_pace_s = 0.0  # By this engine's own replies.
@@ -119,6 +120,7 @@ class Cadence:
         mean_s = float(decodes_s.clip(max=2 * quantile(decodes_s, 0.5)).mean())
         lag_s = min(quantile(lags_s, rules.checked_quantile), 3 * quantile(lags_s, 0.5) + self.decode_s)
         self.first_delay_s = min(lag_s, rules.longest_first_delay_s)
+        self._first_burst_s = float(np.interp(self.decode_s, rules.first_decodes_s, rules.first_bursts_s))
         # Tokens that need not wait for a check are not held for the buffer's sake.
         self.delay_s = self.first_delay_s + rules.longest_buffer_s if lag_s else 0.0
         gap_s = mean_s / self.mean_burst
@@ -183,9 +185,7 @@ class Cadence:
         return min(last_at + own * self.pace_s, quickest_at, latest_at)
 
     def _first_hold_s(self, burst: float) -> float:
-        rules = self._rules
-        extra_s = min(rules.first_burst_decodes * self.decode_s, rules.longest_first_burst_s)
-        return self.first_delay_s + _unevenness(burst) * extra_s
+        return self.first_delay_s + _unevenness(burst) * self._first_burst_s
 
     def _expected_burst(self, chat: Chat) -> float:
         return max(self.mean_burst + chat.timing.luck, 1.0)

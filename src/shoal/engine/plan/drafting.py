@@ -1,8 +1,9 @@
 """Which guesses are worth their rows. A chain is cut where its chance of being right falls below a bar.
 
-Rows slow every pass by about the share of it that is spent in queues, whatever is scarce. So a draft pays if
-its chance exceeds that share of what a row yields now. The bar is higher still if a draft slows its own pass
-by more, or the fleet is loaded. It is lower for a reply with a short lead.
+Rows slow every pass by about the share of it that is spent in queues, whatever is scarce, and replies have
+only their share of all rows. So a draft pays if its chance exceeds both those shares of what a row yields.
+The bar is higher still if a draft slows its own pass by more, or most layers are loaded. It is lower for a
+reply with a short lead.
 The budget limits how many drafts a pass has, however sure they are.
 
 A drafter whose guesses turn out worse than it says is believed less. Guesses that come late follow as a
@@ -51,7 +52,8 @@ class Conditions(NamedTuple):
     row_share: float  # The trunk's time for a lone row, over the devices',
     batch_share: float  # and its time for a batch, as far as those are next door.
     bundles_load: float  # Of those that pay by the bundle: dispatchers, or the engine.
-    fleet_load: float = 0.0
+    fleet_load: float = 0.0  # At most layers.
+    replies_share: float = 1.0  # Of the fleet's rows.
 
 
 class Drafting:
@@ -77,7 +79,7 @@ class Drafting:
 
     def review(self, seen: Conditions) -> None:
         rules, self._drafts_a_pass = self._rules, seen.drafts_a_pass
-        queueing = (1 - 1 / seen.of_idle) * seen.burst / (1 + self.mean_drafts)
+        queueing = (1 - 1 / seen.of_idle) * seen.replies_share * seen.burst / (1 + self.mean_drafts)
         load = seen.fleet_load if len(self._chats) > rules.few_chats else 0.0
         bars = rules.least_bar, rules.loaded_bar, rules.loaded_bar, rules.full_bar
         least_bar = float(np.interp(load, rules.bar_loads, bars))

@@ -93,7 +93,8 @@ class Scheduler:
             self.ready.trunk_share(gauge.row_s),
             gauge.next_door_share * batch_s / (gauge.row_s or math.inf),
             max(gauge.dispatchers_load, gauge.busy, busy),
-            gauge.load,
+            gauge.usual_load,
+            self.budget.replies_share,
         )
         self.drafting.review(seen)
         admission.review(elapsed_s, now)

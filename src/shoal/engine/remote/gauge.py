@@ -1,7 +1,7 @@
 """The fleet's own units, from what its dispatchers report."""
 
-from math import sqrt
-from statistics import fmean
+import math
+from statistics import fmean, median
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -20,12 +20,14 @@ class FleetUnits(NamedTuple):
     busy: float = 0.0  # The share of a core that a dispatcher uses.
     queue_s: float = 0.0  # How long a frame waits for a dispatcher, or on its way there.
     next_door_share: float = 0.0  # Of the devices' capacity. Those may share the coordinators' processors.
+    usual_backlog_s: float = math.inf  # The median layer's,
+    usual_queue_s: float = math.inf  # and the median dispatcher's.
 
     @property
     def dispatchers_load(self) -> float:
         """Not their share of a core: one that falls behind does less for each row, so it has more to give."""
         full_rows = float(np.interp(self.busy, (0.5, 0.9), FULL_QUEUE_ROWS))
-        return sqrt(self.queue_s / (full_rows * max(self.row_s, LEAST_ROW_S)))
+        return math.sqrt(self.queue_s / (full_rows * max(self.row_s, LEAST_ROW_S)))
 
     @property
     def devices_load(self) -> float:
@@ -36,6 +38,12 @@ class FleetUnits(NamedTuple):
     def load(self) -> float:
         """Of whatever is scarcest. It is 1 when that is full, and more while work queues."""
         return max(self.devices_load, self.dispatchers_load)
+
+    @property
+    def usual_load(self) -> float:
+        """Without the few layers that are far behind, as on a starved machine."""
+        backlog_s, queue_s = min(self.backlog_s, self.usual_backlog_s), min(self.queue_s, self.usual_queue_s)
+        return self._replace(backlog_s=backlog_s, queue_s=queue_s).load
 
     @property
     def delay_s(self) -> float:
@@ -59,4 +67,6 @@ class FleetUnits(NamedTuple):
             busy=fmean(cell.busy for cell in cells),
             queue_s=fmean(cell.queue_s for cell in cells),
             next_door_share=fmean(cell.next_door_share for cell in cells),
+            usual_backlog_s=median(cell.backlog_s for cell in cells),
+            usual_queue_s=median(cell.queue_s for cell in cells),
         )
