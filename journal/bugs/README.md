@@ -432,7 +432,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Needless claims after an overload](needless-claims-after-an-overload.md)
 - [One damaged record of the ledger loses confirmed credit](one-damaged-record-loses-credit.md)
 - [A damaged twin stopped all credit](a-damaged-twin-stopped-all-credit.md)
-- [A repair took a stale twin, and lost credit (open)](a-stale-twin-lost-credit.md)
+- [A repair took a stale twin, and lost credit](a-stale-twin-lost-credit.md)
 
 ## The store
 

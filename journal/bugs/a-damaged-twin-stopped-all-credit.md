@@ -8,7 +8,7 @@
 
 **Fix.** A fold passes over a damaged twin, and a repair copies it afresh from its shard.
 
-**The fix alone would have lost credit.** A repair takes a damaged record from the backup if that has the very same write. Folds have passed that twin by since, so it would have come back sound and stale, and stood in for its shard at the next damage. A twin now never comes from the backup in that way.
+**The fix alone would have lost credit.** A repair takes a damaged record from the backup if that has the very same write. Folds have passed that twin by since, so it would have come back sound and stale, and stood in for its shard at the next damage. A repair now [trusts no twin alone](a-stale-twin-lost-credit.md), and rewrites a stale one.
 
 **Test.** `test_a_damaged_twin_stops_no_fold_and_never_comes_back_stale` in `tests/repair/test_credit.py`, on both stores.
 

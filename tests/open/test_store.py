@@ -2,19 +2,15 @@
 
 import contextlib
 import secrets
-from collections import Counter
 
 import pytest
 
 from shoal.ledger import records
-from shoal.ledger.balances import Balances
-from shoal.ledger.folding import Folder
 from shoal.store import identity
-from shoal.store.base import upsert
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
 from tests.repair.conftest import lone  # noqa: F401
-from tests.repair.test_credit import Ledger, keys_of, live, repaired
+from tests.repair.test_credit import keys_of, live, repaired
 from tests.store.members import TIMEOUT_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
 from tests.store.test_replacing import server  # noqa: F401
@@ -83,23 +79,3 @@ async def test_no_one_damaged_record_loses_confirmed_credit(lone, tmp_path, monk
     ledger = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60, 71, 76])
     for key in keys_of(ledger, records.BATCHES):
         assert (await repaired(ledger, lone, [key], None))[0] == ledger.earned
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/a-stale-twin-lost-credit.md")
-def test_a_repair_trusts_no_twin_that_a_fold_has_passed_over(lone):  # noqa: F811
-    async def earn(store):
-        ledger.store = store
-        await ledger.work()
-        await Folder(store).fold(0, "")
-
-    ledger = Ledger()
-    lone.use(earn)
-    lone.back_up()
-    earlier = lone.values()
-    lone.use(earn)
-    shards = [key for key in earlier if key.startswith(records.SHARDS)]
-    for twin in map(records.twin_of, shards):
-        lone.use(lambda store, twin=twin: upsert(store, twin, lambda _: earlier[twin]))
-    lone.damage(*shards)
-    lone.repair()
-    assert Counter(lone.use(lambda store: Balances(store).page())) == ledger.earned

@@ -7,6 +7,7 @@ import uuid
 
 from shoal.cluster.stores import open_store
 from shoal.config.settings import load_settings
+from shoal.repair.pages import PAGE_BYTES
 from shoal.store import identity, sqlite_file
 from shoal.store.base import closing
 from shoal.store.formats import TABLE
@@ -76,3 +77,17 @@ def spoil(file, key):
         [checksum] = db.execute("SELECT * FROM checksums WHERE key = ?", [key])
         db.execute(f"UPDATE {sqlite_file.table_of(db)} SET value = ? WHERE key = ?", [b"\xc1damaged", key])
         db.execute("INSERT INTO checksums VALUES (?, ?)", checksum)
+
+
+def spoil_index(file, key, leads_to=None):
+    """Its entry in the rows' index gets another last letter, or the row of another key."""
+    with contextlib.closing(sqlite3.connect(file)) as db:
+        [(root,)] = db.execute(f"SELECT rootpage FROM sqlite_master WHERE name LIKE '%autoindex_{TABLE}%'")
+        rowids = dict(db.execute(f"SELECT key, rowid FROM {TABLE}"))
+    data = bytearray(file.read_bytes())
+    end = data.index(key.encode(), (root - 1) * PAGE_BYTES, root * PAGE_BYTES) + len(key)
+    if leads_to:
+        data[end] = rowids[leads_to]
+    else:
+        data[end - 1] ^= 0x40
+    file.write_bytes(data)

@@ -16,6 +16,7 @@ from shoal.repair.damage import Damage, Remains
 from shoal.repair.plan import plan
 from shoal.store import backup, identity
 from shoal.store.base import Record
+from tests.repair.rig import spoil_index
 from tests.store.fakes import MemoryStore
 from tests.store.test_identity import Killed, killed_after
 
@@ -60,10 +61,10 @@ async def live(tmp_path, monkeypatch, hours):
     return ledger
 
 
-async def repaired(ledger, lone, keys, file):
+async def repaired(ledger, lone, keys, file, **more):
     """The totals straight after the repair, and once all work has been claimed again. And the report."""
     store = MemoryStore({key: each for key, each in ledger.store.records.items() if key not in keys})
-    mending = await plan(store, Damage(dict.fromkeys(keys, Remains())), lone.settings, file)
+    mending = await plan(store, Damage(dict.fromkeys(keys, Remains()), **more), lone.settings, file)
     for key, change in mending.changes.items():
         store.records.pop(key, None)
         if change is not None:
@@ -198,22 +199,96 @@ async def test_a_store_that_went_back_to_any_write_and_a_backup_of_any_other_cou
         assert Counter(await Balances(own).page()) == ledger.earned
 
 
+def earn(site, ledger):
+    async def work(store):
+        ledger.store = store
+        await ledger.work()
+        await Folder(store).fold(0, "")
+
+    site.use(work)
+    assert totals(site) == ledger.earned
+
+
+def totals(site):
+    return Counter(site.use(lambda store: Balances(store).page()))
+
+
+def twins_of(values):
+    return {key: value for key, value in values.items() if key.startswith(records.TWINS)}
+
+
 def test_a_damaged_twin_stops_no_fold_and_never_comes_back_stale(site):
-    def earn():
-        async def work(store):
-            ledger.store = store
-            await ledger.work()
-            await Folder(store).fold(0, "")
-
-        site.use(work)
-        assert Counter(site.use(lambda store: Balances(store).page())) == ledger.earned
-
-    ledger = Ledger()
-    earn()
+    earn(site, ledger := Ledger())
     site.back_up()
     shards = [key for key in site.values() if key.startswith(records.SHARDS)]
     site.damage(*map(records.twin_of, shards))
-    earn()
+    earn(site, ledger)
     site.repair()
     values = site.values()
     assert shards and all(values[records.twin_of(key)] == values[key] for key in shards)
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_repair_trusts_no_twin_that_a_fold_has_passed_over(site, has_backup):
+    earn(site, ledger := Ledger())
+    if has_backup:
+        site.back_up()
+    earlier = site.values()
+    earn(site, ledger)
+    site.put(twins_of(earlier))
+    site.damage(*(key for key in earlier if key.startswith(records.SHARDS)))
+    assert "They are whole" in site.repair() and totals(site) == ledger.earned
+
+
+@pytest.mark.parametrize("is_shard_damaged", [False, True])
+def test_nor_one_that_only_its_index_hid_from_that_fold(lone, is_shard_damaged):
+    earn(lone, ledger := Ledger())
+    twin, stale = max(twins_of(lone.values()).items())  # So the index stays in order.
+    shard = records.SHARDS + twin.removeprefix(records.TWINS)
+    spoil_index(lone.file, twin)
+    earn(lone, ledger)
+    assert stale in lone.file.read_bytes()
+    lone.damage(*[shard] * is_shard_damaged)
+    assert "second copy" not in lone.repair() and totals(lone) == ledger.earned
+    assert lone.values()[twin] == lone.values()[shard] != stale
+
+
+def test_a_repair_renews_a_stale_twin_although_nothing_else_is_damaged(site):
+    earn(site, ledger := Ledger())
+    earlier = site.values()
+    earn(site, ledger)
+    later = site.values()
+    site.put(twins_of(earlier))
+    assert "was behind its shard" in site.repair() and site.values() == later
+
+
+async def test_a_twin_of_any_age_gives_a_lower_bound_and_no_loss_goes_unsaid(lone, tmp_path, monkeypatch):
+    async def fold(self, after_s=0):
+        await real_fold(self, after_s)
+        ages.append({key: each for key, each in self.store.records.items() if key.startswith(records.TWINS)})
+
+    ages, real_fold = [], Ledger.fold
+    monkeypatch.setattr(Ledger, "fold", fold)
+    ledger = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60, 71, 76])
+    shards = keys_of(ledger, records.SHARDS)
+    for twins, file in itertools.product(ages[1:], [None, tmp_path / "backup"]):
+        ledger.store.records |= twins
+        at_once, claimed, report = await repaired(ledger, lone, shards, file, has_bad_index=True)
+        without = (await repaired(ledger, lone, [*shards, *twins], file))[0]
+        assert without <= at_once <= claimed <= ledger.earned
+        assert at_once == ledger.earned or (not file and "may lack" in report)
+
+
+async def test_a_twin_is_exact_at_any_step_of_a_fold_and_is_then_no_damage(lone, tmp_path, monkeypatch):
+    ledger = await live(tmp_path, monkeypatch, hours=[1, 30])
+    before = dict(ledger.store.records)
+    for count in itertools.count():
+        ledger.store = MemoryStore(dict(before))
+        with contextlib.suppress(Killed):
+            await Folder(ledger.store.client(killed_after(count))).fold(ledger.now_s, "")
+            break
+        assert not (await plan(ledger.store, Damage(), lone.settings, None)).changes
+        for file in None, tmp_path / "backup":
+            at_once, claimed, report = await repaired(ledger, lone, keys_of(ledger, records.SHARDS), file)
+            assert at_once == claimed == ledger.earned and "added up again" not in report
+    assert count > 10

@@ -246,7 +246,7 @@ async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devic
         return added.value if added and _serial_of(twin) < _serial_of(added) else None
 
     added = await update(store, key := records.shard_key(index), add)
-    with passing_damage():  # It stays damaged, so no repair takes it for a current one.
+    with passing_damage():  # So a twin may be stale, and a repair takes it only as a lower bound.
         await update(store, records.twin_of(key), copy)
 
 

@@ -24,20 +24,37 @@ def _decode(value: bytes | None, kind: type[T]) -> T:
     return msgspec.msgpack.decode(value, type=kind) if value else kind()
 
 
-async def _take_twins(mending: Mending) -> None:
-    """A twin lacks at most the fold under way, which the head still has."""
-    for key in mending.lost_under(records.SHARDS):
-        if twin := await mending.get(records.twin_of(key)):
-            mending.changes[key] = twin
-            mending.lost.remove(key)
-            mending.tell(key, "the store had a second copy")
-
-
 async def mend(mending: Mending) -> None:
-    await _take_twins(mending)
+    await _mend_lost(mending)
+    await _renew_twins(mending)
+
+
+async def _renew_twins(mending: Mending) -> None:
+    """A fold may have passed one over. The fold under way has yet to write its own."""
+    twins = {key: value async for key, value in mending.items(records.TWINS)}
+    for twin in sorted({*twins, *mending.lost_under(records.TWINS)}):
+        shard = await mending.get(key := records.SHARDS + twin.removeprefix(records.TWINS))
+        if shard == twins.get(twin):
+            continue
+        if twin in mending.lost or key in mending.changes:
+            mending.changes[twin] = shard
+        elif shard and not await _is_being_folded(mending, _decode(shard, TotalsShard)):
+            mending.changes[twin] = shard
+            mending.tell(twin, "it was behind its shard, and nothing is lost")
+
+
+async def _is_being_folded(mending: Mending, shard: TotalsShard) -> bool:
+    head = msgspec.msgpack.decode(stored, type=Head) if (stored := await mending.get(records.HEAD)) else None
+    return bool(head and head.fold and head.serial == shard.serial)
+
+
+async def _mend_lost(mending: Mending) -> None:
     if not any(map(mending.lost_under, _KINDS)):
         return
     shards = {key: _decode(value, TotalsShard) async for key, value in mending.items(records.SHARDS)}
+    for key in mending.lost_under(records.SHARDS):
+        if twin := await mending.get(records.twin_of(key)):
+            shards[key] = _decode(twin, TotalsShard)  # It may be stale, so its totals are only lower bounds.
     stored = await mending.get(records.HEAD)
     head = msgspec.msgpack.decode(stored, type=Head) if stored else None
     clock = await _clock(mending, head, has_folded=bool(shards or mending.lost_under(records.SHARDS)))
@@ -122,19 +139,18 @@ async def _counted(mending: Mending) -> AsyncIterator[tuple[str, Pieces]]:
             yield key, _decode(value, Pieces)
 
 
-async def _rebuild_shards(mending: Mending, head: Head, shards: dict[str, TotalsShard]) -> None:
-    """Each total is the most of three sums, none of which has a piece twice or one that it never had."""
+async def _least_totals(mending: Mending, head: Head, sound: set[str]) -> tuple[Counter[str], bool]:
+    """Of the other devices, with the fold under way. And whether they are surely whole.
+
+    Each is the most of three sums, none of which has a piece twice or one that it never had.
+    """
     by_days, by_runs, by_backup = Counter[str](), Counter[str](), Counter[str]()
-    labels: dict[str, records.Label] = {}
     for key in mending.lost_under(records.SHARDS):
-        earlier = _decode(mending.earlier(key), TotalsShard)
-        by_backup.update(earlier.totals)
-        labels |= earlier.labels
-        async for _, value in mending.items(records.days_prefix(int(key.removeprefix(records.SHARDS)))):
+        by_backup.update(_decode(mending.earlier(key), TotalsShard).totals)
+        async for _, value in mending.items(_days_of(key)):
             by_days.update(
                 {device: each.credited for device, each in _decode(value, dict[str, Count]).items()}
             )
-    sound = {device for shard in shards.values() for device in shard.totals}
     then = msgspec.msgpack.decode(stored, type=Head) if (stored := mending.earlier(records.HEAD)) else None
     is_whole = not (head.floor_s or head.fold or mending.lost_under(records.RUNS))
     async for key, pieces in _counted(mending):
@@ -147,23 +163,55 @@ async def _rebuild_shards(mending: Mending, head: Head, shards: dict[str, Totals
             by_runs[device] += intervals.size(pieces[device])
             if is_comparable:
                 by_backup[device] += intervals.size_beyond(pieces[device], before.get(device, []))
-    rebuilt = {key: TotalsShard(head.serial) for key in mending.lost_under(records.SHARDS)}
-    for device, total in (by_days | by_runs | by_backup).items():
-        # Without the salt, any will do: all are spread anew.
-        is_placed = then or records.HEAD not in mending.lost
-        shard = rebuilt.get(records.shard_key(head.shard_of(device)) if is_placed else min(rebuilt))
-        if shard is not None and device not in sound:
-            shard.totals[device] = total
-            shard.labels |= {device: labels[device]} if device in labels else {}
+    least = by_days | by_runs | by_backup
+    return Counter({device: least[device] for device in least.keys() - sound}), is_whole
+
+
+def _days_of(shard_key: str) -> str:
+    return records.days_prefix(int(shard_key.removeprefix(records.SHARDS)))
+
+
+async def _rebuild_shards(mending: Mending, head: Head, shards: dict[str, TotalsShard]) -> None:
+    """`shards` has the twins of those that are lost."""
+    lost = mending.lost_under(records.SHARDS)
+    homes = {device: key for key, shard in shards.items() for device in shard.totals}
+    least, is_whole = await _least_totals(mending, head, {each for each in homes if homes[each] not in lost})
+    current = {key for key in lost if key in shards and not _may_be_passed_over(mending, key)}
+    for key in lost:
+        shard = shards.setdefault(key, TotalsShard(head.serial))
+        days = [int(day.split("/")[4]) async for day, _ in mending.items(_days_of(key))]
+        if max(days, default=-1) >= shard.serial:  # That day's record has them.
+            shard.counts = {}
+        if max(days, default=-1) > shard.serial:
+            current.discard(key)
+    # Without the salt, any will do: all are spread anew.
+    is_placed = mending.earlier(records.HEAD) or records.HEAD not in mending.lost
+    for device, total in least.items():
+        key = homes.get(device) or (records.shard_key(head.shard_of(device)) if is_placed else lost[0])
+        if key in lost:
+            if head.fold and shards[key].serial < head.serial:  # It will yet add its part.
+                total -= head.fold.counts.get(device, Count()).credited
+            if total > shards[key].totals.get(device, 0):
+                shards[key].totals[device] = total
+                current.discard(key)
     doubt = "They may lack credit from over a day ago that no backup had, or from the last minutes"
     if mending.lost_under(records.RUNS) or mending.lost_under(records.DAYS):
         doubt = "They may lack any credit that no backup had, and whole devices"
-    for key, shard in rebuilt.items():
-        shards[key], mending.changes[key] = shard, encode(shard)
-        devices = " ".join(sorted(shard.totals))
+    for key in lost:
+        shard, labels = shards[key], _decode(mending.earlier(key), TotalsShard).labels
+        shard.labels = {device: labels[device] for device in labels.keys() & shard.totals} | shard.labels
+        mending.changes[key] = encode(shard)
+        outcome = f"{'They are whole' if is_whole else doubt}: {' '.join(sorted(shard.totals))}"
         mending.tell(
-            key, f"the totals were added up again. {'They are whole' if is_whole else doubt}: {devices}"
+            key,
+            "the store had a second copy" if key in current else f"the totals were added up again. {outcome}",
         )
+
+
+def _may_be_passed_over(mending: Mending, shard_key: str) -> bool:
+    """Its twin is sound now, but the store may have failed to read it."""
+    twin, damage = records.twin_of(shard_key), mending.damage
+    return twin in damage.records or twin in damage.mislaid or damage.has_bad_index
 
 
 async def _spread_anew(mending: Mending, head: Head, shards: dict[str, TotalsShard]) -> None:

@@ -31,6 +31,7 @@ class Damage:
     mislaid: dict[str, Record] = field(default_factory=dict)  # Sound, but under a damaged key.
     outdated: list[str] = field(default_factory=list)  # Sound, but a later write of each is lost.
     has_unnamed: bool = False  # Records may be gone together with every trace of their keys.
+    has_bad_index: bool = False  # The store may have failed to find sound records.
     is_fenced: bool = True  # It tells the format, if the identity is lost.
     lost_writes: int = 0  # The last that were confirmed.
     is_behind_backup: bool = False

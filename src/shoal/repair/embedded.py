@@ -63,7 +63,8 @@ async def _make_draft(
         async with closing(SqliteStore(draft)) as sound:
             mending = await plan(sound, damage, settings, file)
             stored, is_upgrading = await mending.get(identity.KEY), await mending.get(BEGUN) is not None
-        if not (damage.records or damage.voids_promises) and _passes(store) and _works(copy, like=db):
+        is_sound = not (damage.records or damage.voids_promises or mending.changes)
+        if is_sound and _passes(store) and _works(copy, like=db):
             return False
         agree(damage)
         db.execute("BEGIN")

@@ -157,10 +157,6 @@ async def _answers_clock(mending: Mending, key: str) -> bytes:
     return b"%f" % last_s
 
 
-async def _twin(mending: Mending, key: str) -> bytes | None:
-    return await mending.get(ledger.SHARDS + key.removeprefix(ledger.TWINS))
-
-
 async def _leader(mending: Mending, key: str) -> bytes:
     return election.leapt(election.VACANT)
 
@@ -229,8 +225,7 @@ KINDS = (
     Kind(pausing.KEY, _dropped("jobs are no longer paused"), is_passing=True),
     Kind(attestations.PREFIX, _deed, is_logged=True),
     *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
-    *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS)),
-    Kind(ledger.TWINS, _twin),
+    *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS, ledger.TWINS)),
     Kind(identity.KEY, None, lasts=True),
     Kind(election.KEY, _leader, lasts=True),
     Kind(watermark.PREFIX, _count, is_passing=True),

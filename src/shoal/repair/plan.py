@@ -40,7 +40,7 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
             damage.records.setdefault(key, Remains())
     for key, remains in damage.records.items():
         copy = file and dict(backup.records_in(file, key, key)).get(key)
-        if copy and remains.prove(key, copy) and not key.startswith(ledger.TWINS):  # Folds have passed it by.
+        if copy and remains.prove(key, copy):
             mending.changes[key] = copy
             mending.tell(key, "the backup had this very record")
         elif kind_of(key) is UNKNOWN:

@@ -64,11 +64,13 @@ def salvage(
             keep(key, record)
         return is_sound
 
-    unproven, has_holes = [], False
+    unproven, has_holes, has_bad_index = [], False, bool(index.holes)
     for cell in pages.tree(roots.rows, is_table=True):
         if not (row := _row(cell)):
             has_holes = True
-        elif not take(row.key, row.record):
+        elif take(row.key, row.record):
+            has_bad_index |= index.numbers.get(row.key) != row.rowid
+        else:
             unproven.append(row)
 
     by_rowid = {rowid: key for key, rowid in index.numbers.items() if key not in kept}
@@ -104,6 +106,7 @@ def salvage(
     return Damage(
         {key: Remains(wanted.get(key), remains.get(key)) for key in sorted(missing - kept)},
         has_unnamed=has_holes and any(a < d and c < b for a, b in index.holes for c, d in sums.holes),
+        has_bad_index=has_bad_index,
         is_fenced=not any(
             cell and cell.fields[:2] == ["table", FIRST_TABLE] for cell in pages.tree(1, is_table=True)
         ),
