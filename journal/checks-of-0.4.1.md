@@ -34,7 +34,7 @@ Two more had 20 minutes for the fixes that those finds led to.
 | Repairs | 2 | 1 | 38 repairs with one to five gaps in the WAL: no deleted file and no ended key came back, and use stayed exact |
 | Fleets and engines | 3 | 2 | 600 lines answered once beside an unreachable longer fleet; 180 jobs across three publishes |
 
-Four are open. Three have their pages: [a stale twin](bugs/a-stale-twin-lost-credit.md), [a longest fleet without devices](bugs/a-batch-went-to-a-fleet-too-short-for-it.md) and [a renamed model](bugs/a-job-for-the-default-model-got-its-successor.md). The fourth is that `gaps.go_past` replays no deletes, so a gap between a pause of jobs and its end brings the pause back. A repair should drop such passing records if the last state lacks them.
+Four were left open: [a stale twin](bugs/a-stale-twin-lost-credit.md), [a pause that came back](bugs/a-gap-brought-back-a-pause.md), [a longest fleet without devices](bugs/a-batch-went-to-a-fleet-too-short-for-it.md) and [a renamed model](bugs/a-job-for-the-default-model-got-its-successor.md).
 The fifth is [mended](bugs/a-misspelled-first-line-opened-a-batch.md), and that fix has had no tester.
 
 ## Leads that nobody followed

@@ -20,8 +20,9 @@ from shoal.repair.kinds import UNKNOWN, kind_of
 from shoal.store import backup, election, formats, identity
 from shoal.store.base import StoreAway
 from shoal.text.body import Defaults
-from tests.repair.rig import spoil
+from tests.repair.rig import spoil, spoil_index
 from tests.store.test_backup import shoal_store
+from tests.store.test_orders import TERMS
 
 BOUND = IdempotencyRecord(b"content", "version", "model", 1, 0.0, "engine", None)
 RESERVED = IdempotencyRecord.reserved(b"content", 0.0, Defaults(), "")
@@ -204,3 +205,27 @@ def test_an_earlier_releases_backup_gives_no_key_since_nothing_says_whether_it_w
     report, mended = lone.repair(), backup.read(lone.file, "account/eve")
     assert b"stolen" not in mended and "shoal keys rotate eve" in report
     assert msgspec.json.decode(mended)["account"]["chats"] == 3
+
+
+@pytest.mark.parametrize("part", ["key", "value"])
+def test_a_volunteers_key_ends_with_the_terms_although_damage_hid_its_account_then(site, part):
+    async def give(store, device):
+        own = accounts(site, store)
+        await own.set_terms(TERMS)
+        return await own.give_volunteer(device, await own.nonce(device), 10**9, {})
+
+    ended = site.use(lambda store: give(store, "b" * 24))
+    site.back_up()
+    key = "account/device-" + "b" * 24
+    if part == "value":
+        site.damage(key)
+    elif site.records is None:
+        spoil_index(site.file, key)
+    else:
+        site.records.update_one({"_id": key}, {"$set": {"key": "elsewhere"}})
+    site.use(lambda store: accounts(site, store).set_terms(None))
+    later = site.use(lambda store: give(store, "a" * 24))
+    site.repair()
+    assert site.use(lambda store: accounts(site, store).authenticate(later))
+    with pytest.raises(ApiError, match="revoked"):
+        site.use(lambda store: accounts(site, store).authenticate(ended))

@@ -10,6 +10,8 @@ from collections import Counter
 import msgspec
 import pytest
 
+from shoal.cluster.fleets import CARDS_PREFIX
+from shoal.cluster.state import MEMBERS_PREFIX
 from shoal.front.accounts import use_records
 from shoal.front.charges import Cost, Reading
 from shoal.front.jobs import pausing
@@ -20,6 +22,7 @@ from shoal.ledger.writer import CreditWriter
 from shoal.repair.pages import PAGE_BYTES
 from shoal.store import backup, identity, sqlite_file
 from shoal.store.base import upsert
+from shoal.upgrade.procedure import BEGUN
 from tests.repair.test_credit import Ledger
 from tests.repair.test_kinds import BOUND, encode
 from tests.store.endings.test_copies import no_flushes  # noqa: F401
@@ -252,6 +255,58 @@ def test_a_backup_from_before_a_restore_brings_back_no_use_and_no_job(lone):
     assert "no credit, use or job" in lone.repair("--yes")
     assert {name: each["tokens"] for name, each in lone.use(use_records.read_all).items()} == {"ada": 81}
     assert {key for key in lone.values() if key.startswith("jobs/")} == {"jobs/head/file/ada/1"}
+
+
+PASSING = (
+    pausing.KEY,
+    BEGUN,
+    identity.RESTORING,
+    CARDS_PREFIX + "old",
+    MEMBERS_PREFIX + "old",
+    "hold/credit/head",
+)
+
+
+def crash_after_deletes(site, keys, lost):
+    """They are deleted between two other writes. The frames of the `lost` one of those three are zeros."""
+
+    async def write(store):
+        for step in (
+            lambda: store.put_if_absent("request/first", b"first"),
+            lambda: asyncio.gather(*map(store.delete, keys)),
+            lambda: store.put_if_absent("request/last", b"last"),
+        ):
+            await step()
+            ends.append(wal_of(site).stat().st_size)
+        shutil.copytree(site.settings.dir, site.folder / "crashed", ignore=shutil.ignore_patterns("*-shm"))
+
+    ends = [32]
+    site.use(write)
+    shutil.copytree(site.folder / "crashed", site.settings.dir, dirs_exist_ok=True)
+    with wal_of(site).open("r+b") as wal:
+        wal.seek(ends[min(lost)])
+        wal.write(bytes(ends[max(lost) + 1] - wal.tell()))
+
+
+@pytest.mark.parametrize("lost", [[0], [1]])
+@pytest.mark.parametrize("key", PASSING)
+def test_a_gap_brings_back_nothing_that_held_only_for_a_while(lone, key, lost):
+    lone.put({key: b"then", CARDS_PREFIX + "main": b"still"})
+    crash_after_deletes(lone, [key], lost)
+    assert "paused" not in lone.repair("--yes")
+    assert lone.values().keys() == {identity.KEY, CARDS_PREFIX + "main", "request/first", "request/last"}
+
+
+def test_jobs_are_not_left_paused_if_their_resuming_may_be_among_the_lost_writes(lone):
+    lone.put({pausing.KEY: b"paused"})
+    crash_after_deletes(lone, [pausing.KEY], lost=[1, 2])
+    assert "jobs are no longer paused" in lone.repair("--yes") and pausing.KEY not in lone.values()
+
+
+def test_a_pause_outlasts_the_repair_of_another_record(site):
+    site.put({pausing.KEY: b"paused", "request/1": b"one"})
+    site.damage("request/1")
+    assert "paused" not in site.repair() and pausing.KEY in site.values()
 
 
 def test_a_restore_brings_back_no_pause_of_jobs(lone):

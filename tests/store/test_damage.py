@@ -12,6 +12,7 @@ from shoal.store import checksums, sqlite_file
 from shoal.store.backup import back_up, restore
 from shoal.store.base import StoreAway
 from shoal.store.sqlite import SqliteStore
+from tests.repair.rig import spoil_index
 from tests.store.fakes import MemoryStore
 
 KEYS = "credit/total", "request/1", "request/2"
@@ -129,3 +130,14 @@ async def test_no_write_is_acknowledged_into_a_file_that_was_removed(tmp_path):
         (tmp_path / "store.sqlite").unlink()
         with pytest.raises(StoreAway):
             await store.put_if_absent("lost", b"")
+
+
+@pytest.mark.parametrize("leads_to", [None, "request/1"])
+async def test_a_delete_by_a_damaged_index_is_refused_and_takes_no_other_record(tmp_path, leads_to):
+    async with opened(path := tmp_path / "store.sqlite") as store:
+        written = await fill(store)
+    spoil_index(path, "request/2", leads_to)
+    async with opened(path) as store:
+        with pytest.raises(StoreAway, match="'request/2' is not what was written"):
+            await store.delete("request/2")
+        assert await store.get("request/1") == written["request/1"]

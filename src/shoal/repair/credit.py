@@ -176,7 +176,7 @@ async def _rebuild_shards(mending: Mending, head: Head, shards: dict[str, Totals
     lost = mending.lost_under(records.SHARDS)
     homes = {device: key for key, shard in shards.items() for device in shard.totals}
     least, is_whole = await _least_totals(mending, head, {each for each in homes if homes[each] not in lost})
-    current = {key for key in lost if key in shards and not _may_be_passed_over(mending, key)}
+    current = {key for key in shards if not mending.damage.may_have_hidden(records.twin_of(key))}
     for key in lost:
         shard = shards.setdefault(key, TotalsShard(head.serial))
         days = [int(day.split("/")[4]) async for day, _ in mending.items(_days_of(key))]
@@ -206,12 +206,6 @@ async def _rebuild_shards(mending: Mending, head: Head, shards: dict[str, Totals
             key,
             "the store had a second copy" if key in current else f"the totals were added up again. {outcome}",
         )
-
-
-def _may_be_passed_over(mending: Mending, shard_key: str) -> bool:
-    """Its twin is sound now, but the store may have failed to read it."""
-    twin, damage = records.twin_of(shard_key), mending.damage
-    return twin in damage.records or twin in damage.mislaid or damage.has_bad_index
 
 
 async def _spread_anew(mending: Mending, head: Head, shards: dict[str, TotalsShard]) -> None:

@@ -39,3 +39,7 @@ class Damage:
     @property
     def voids_promises(self) -> bool:
         return self.has_unnamed or self.is_behind_backup or bool(self.lost_writes)
+
+    def may_have_hidden(self, key: str) -> bool:
+        """A writer may have passed over such a record, so even a sound copy may lack a change."""
+        return self.has_bad_index or key in self.records or key in self.mislaid

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import itertools
 import re
 import shutil
 import sqlite3
@@ -15,6 +16,7 @@ from shoal.deploy import replacing
 from shoal.errors import BadInput
 from shoal.repair import gaps
 from shoal.repair.damage import Damage
+from shoal.repair.kinds import kind_of
 from shoal.repair.pages import Pages
 from shoal.repair.plan import plan
 from shoal.repair.salvage import lost_writes, salvage
@@ -69,9 +71,7 @@ async def _make_draft(
         agree(damage)
         db.execute("BEGIN")
         for key, record in mending.writes():
-            db.execute(f"DELETE FROM {formats.TABLE} WHERE key = ?", [key])
-            if record:
-                _put(db, key, record)
+            _put(db, key, record)
         db.execute("COMMIT")
     if not (is_upgrading or (stored and identity.decode(stored).format > formats.FIRST)):
         sqlite_file.take_down_fence(draft)  # Its own release may have jobs to finish before the upgrade.
@@ -103,7 +103,9 @@ def _salvage(store: Path, copy: Path, db: sqlite3.Connection) -> Damage:
         # Every commit writes the count. So if that is lost, the WAL gave none of those that it had.
         damage.has_unnamed |= lost is None and confirmed > 0 and sqlite_file.exists(path)
         if lost != 0 and (rest := wal.written[len(applied) :]):
-            gaps.go_past(wal, rest, target, confirmed, damage, partial(_get, db), keep)
+            kept = (key for (key,) in db.execute(f"SELECT key FROM {formats.TABLE}"))
+            passing = {key for key in itertools.chain(kept, damage.records) if kind_of(key).is_passing}
+            gaps.go_past(wal, rest, target, confirmed, damage, passing, partial(_get, db), keep)
         return damage
 
 
@@ -112,9 +114,13 @@ def _get(db: sqlite3.Connection, key: str) -> Record | None:
     return Record(*row) if row else None
 
 
-def _put(db: sqlite3.Connection, key: str, record: Record) -> None:
-    db.execute(f"INSERT OR REPLACE INTO {formats.TABLE} VALUES (?, ?, ?)", (key, *record))
-    checksums.write(db, key, record)
+def _put(db: sqlite3.Connection, key: str, record: Record | None) -> None:
+    """None deletes."""
+    if record:
+        db.execute(f"INSERT OR REPLACE INTO {formats.TABLE} VALUES (?, ?, ?)", (key, *record))
+        checksums.write(db, key, record)
+    else:
+        db.execute(f"DELETE FROM {formats.TABLE} WHERE key = ?", [key])
 
 
 def _passes(store: Path) -> bool:

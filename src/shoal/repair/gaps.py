@@ -1,7 +1,8 @@
 """Keeps what follows a gap in the WAL, where frames are lost and nobody knows of which pages.
 
 No later state of the file is then whole, but each frame was true when it was written. So the state before
-the gap gets each write that the frames prove, in their order. What they deleted stays, as in a backup.
+the gap gets each write that the frames prove, in their order. What they deleted stays, as in a backup,
+unless it held only for a while: a stale page can make a record look deleted, and the others are too dear.
 """
 
 from collections.abc import Callable
@@ -27,15 +28,16 @@ def go_past(
     target: BinaryIO,
     confirmed: int,
     damage: Damage,
+    passing: set[str],
     get: Callable[[str], Record | None],
-    put: Callable[[str, Record], None],
+    put: Callable[[str, Record | None], None],
 ) -> None:
-    """`target`, `damage` and `get` have the state before those frames."""
+    """`target`, `damage`, the keys that are `passing` and `get` have the state before those frames."""
     writes, proven = _replay(wal, frames, target, confirmed)
     written, lasted = {key for key, _ in writes}, set()
 
     def note(key: str, record: Record) -> None:
-        if key in written:
+        if key in written or key in passing:
             lasted.add((key, checksums.of(key, *record)))
 
     end = salvage(Pages(target.fileno()), confirmed, note, needs_checksums=True)
@@ -44,6 +46,9 @@ def go_past(
         if _stands_alone(key) and (write in lasted or (write in proven and not kind_of(key).is_passing)):
             put(key, record)
             damage.records.pop(key, None)
+    for key in passing - {key for key, _ in lasted} - end.records.keys():
+        put(key, None)
+        damage.records.pop(key, None)
     for key, remains in end.records.items():
         if not _stands_alone(key):
             continue

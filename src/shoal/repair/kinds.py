@@ -13,6 +13,7 @@ import msgspec
 
 from shoal.cluster import admin_keys, bans, publication, state
 from shoal.cluster.endings import pages
+from shoal.cluster.endings.entries import FIRST_STAMP
 from shoal.cluster.fleets import CARDS_PREFIX
 from shoal.config.secrets import in_use
 from shoal.front.accounts import use_records
@@ -32,6 +33,7 @@ from shoal.upgrade.procedure import BEGUN
 
 ANSWERS = "answer/"
 NOBODYS_KEY = "0" * 64  # The hash of no API key, and no device's public key.
+_RESUMED = "jobs are no longer paused"
 
 Mend = Callable[[Mending, str], Awaitable[bytes | None]]  # None leaves the record out.
 
@@ -86,6 +88,16 @@ async def _account(mending: Mending, key: str) -> bytes:
     return keys.suspended(msgspec.json.encode({"account": account, "key_hash": NOBODYS_KEY}), "repair")
 
 
+async def end_hidden_keys(mending: Mending) -> None:
+    """The end of the volunteers' terms has passed over every account that it could not read."""
+    if (stamp := int(await mending.get(state.KEYS_ENDED_KEY) or 0)) < FIRST_STAMP:
+        return
+    async for key, value in mending.items(keys.PREFIX + keys.VOLUNTEERS):
+        if mending.damage.may_have_hidden(key) and (ended := keys.volunteer_ended(value, stamp)) != value:
+            mending.changes[key] = ended
+            mending.tell(key, "its key has ended with the volunteers' terms")
+
+
 async def _deed(mending: Mending, key: str) -> bytes:
     mending.tell(key, "no key holds that id until you run `shoal store rebind`")
     return NOBODYS_KEY.encode()
@@ -122,6 +134,13 @@ async def count_pages(mending: Mending) -> None:
             totals.setdefault(own, Total()).count(int(minute), msgspec.msgpack.decode(value, type=Page))
             changed.add(own)
     mending.changes |= {key: msgspec.msgpack.encode(totals[key]) for key in changed}
+
+
+async def end_pause(mending: Mending) -> None:
+    """As in a restore: its end may be among the writes that are lost."""
+    if mending.damage.voids_promises and await mending.get(pausing.KEY) is not None:
+        mending.changes[pausing.KEY] = None
+        mending.tell(pausing.KEY, _RESUMED)
 
 
 async def _head(mending: Mending, key: str) -> bytes | None:
@@ -222,7 +241,7 @@ KINDS = (
     Kind(
         jobs.QUEUE_ENTRIES, _dropped("if that job has not ended, it goes on when its owner next asks for it")
     ),
-    Kind(pausing.KEY, _dropped("jobs are no longer paused"), is_passing=True),
+    Kind(pausing.KEY, _dropped(_RESUMED), is_passing=True),
     Kind(attestations.PREFIX, _deed, is_logged=True),
     *(Kind(key, None, lasts=True) for key in (ledger.HEAD, ledger.CLOCK, ledger.SHARDS, ledger.DATES)),
     *(Kind(prefix, None) for prefix in (ledger.BATCHES, ledger.RUNS, ledger.DAYS, ledger.TWINS)),

@@ -12,7 +12,7 @@ from shoal.errors import BadInput
 from shoal.ledger import records as ledger
 from shoal.repair import credit, filling
 from shoal.repair.damage import Damage, Remains
-from shoal.repair.kinds import KINDS, UNKNOWN, count_pages, kind_of
+from shoal.repair.kinds import KINDS, UNKNOWN, count_pages, end_hidden_keys, end_pause, kind_of
 from shoal.repair.mending import Mending
 from shoal.store import backup, election, fleets, formats, identity
 from shoal.store.base import Store
@@ -54,6 +54,8 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
             mending.changes[key] = await mend(mending, key)
     await credit.mend(mending)
     await count_pages(mending)
+    await end_hidden_keys(mending)
+    await end_pause(mending)
     _mend_identity(mending, own, seen, likely)
     for key in sorted(set(damage.outdated) - mending.taken):
         mending.tell(key, "its last write is lost, so it is as it was before")

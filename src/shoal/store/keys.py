@@ -6,6 +6,7 @@ this left in the log of endings, if a coordinator's folder has it.
 """
 
 from collections.abc import Collection
+from functools import partial
 
 import msgspec
 
@@ -63,16 +64,18 @@ def ended(
     return value
 
 
+def volunteer_ended(value: bytes, stamp: float) -> bytes:
+    """An account's record, without a key that a volunteer got before that stamp."""
+    fields = _fields(value)
+    if fields.get("credit") is None or msgspec.convert(fields.get("since", 0), int) >= stamp:
+        return value
+    ends = {name: ENDED for name in (_VALID, _SUSPENDED) if fields.get(name) not in (None, ENDED)}
+    return msgspec.json.encode(fields | ends) if ends else value
+
+
 async def end_volunteers(store: Store, stamp: float) -> None:
-    """The keys that volunteers got before that stamp."""
-
-    def end(value: bytes) -> bytes:
-        fields = _fields(value)
-        if fields.get("credit") is None or msgspec.convert(fields.get("since", 0), int) >= stamp:
-            return value
-        ends = {name: ENDED for name in (_VALID, _SUSPENDED) if fields.get(name) not in (None, ENDED)}
-        return msgspec.json.encode(fields | ends) if ends else value
-
+    """It passes over a damaged account, whose key its repair ends."""
+    end = partial(volunteer_ended, stamp=stamp)
     found = scan_sound(store, PREFIX + VOLUNTEERS)
     due = [key async for key, record in found if end(record.value) != record.value]
     await for_all(due, lambda key: update(store, key, end))

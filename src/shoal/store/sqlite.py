@@ -20,8 +20,8 @@ TIMEOUT_S = 7.0
 TURN_POLL_S = 0.002
 CROWD_PAUSE_S = 0.005  # Before a commit that has several writes, so that the next has more.
 BATCH_CALLS, BATCH_BYTES = 128, 1 << 20
-# The first key comes from the index, and the second from the row that it points to.
-_SCAN = f"SELECT key, (SELECT key FROM {TABLE} WHERE rowid = hit.rowid), value, revision FROM {TABLE} AS hit"
+_OWN_KEY = f"(SELECT key FROM {TABLE} WHERE rowid = hit.rowid)"  # From the row that the index points to.
+_SCAN = f"SELECT key, {_OWN_KEY}, value, revision FROM {TABLE} AS hit"
 
 T = TypeVar("T")
 Work = Callable[[sqlite3.Connection], Any]
@@ -87,7 +87,16 @@ class SqliteStore:
         return await self._read(page) if limit else []
 
     async def delete(self, key: str) -> None:
-        await self._write(lambda db: db.execute(f"DELETE FROM {TABLE} WHERE key = ?", (key,)).rowcount)
+        def remove(db: sqlite3.Connection) -> None:
+            """A damaged index may lead to no row, or to another's. A damaged value is no obstacle."""
+            rows = db.execute(f"SELECT {_OWN_KEY} FROM {TABLE} AS hit WHERE key = ?", (key,)).fetchall()
+            if not rows:
+                checksums.verify(db, [], "key = ?", key)
+            elif rows != [(key,)]:
+                raise checksums.Damaged(key)
+            db.execute(f"DELETE FROM {TABLE} WHERE key = ?", (key,))
+
+        await self._write(remove)
 
     async def close(self) -> None:
         if self._connection is not None:
