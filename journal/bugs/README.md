@@ -159,6 +159,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Some ended jobs had no `Server-Timing`](ended-jobs-had-no-timing.md)
 - [After a pause, two fronts computed every line of a batch](two-fronts-ran-one-batch.md)
 - [A job ran and was charged after its client got 503 (partly open)](a-job-ran-after-its-503.md)
+- [A full disk hid open jobs from retries and lists](a-full-disk-hid-open-jobs.md)
 - [A job whose id was lost never ended](a-job-with-a-lost-id-never-ended.md)
 - [A publish failed the rest of a batch whose lines named their version](a-publish-failed-a-pinned-batch.md)
 - [A replaced key's stream read a job that started later](a-replaced-key-read-a-later-job.md)
@@ -531,6 +532,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Deleted results took their room again after a restore](deleted-results-took-room-after-a-restore.md)
 - [Reinstating many accounts held up the last coordinator to start](reinstating-held-up-the-last-coordinator.md)
 - [A bad sector of the WAL lost sound records](a-bad-sector-of-the-wal-lost-sound-records.md)
+- [A gap in the WAL brought back a pause of jobs](a-gap-brought-back-a-pause.md)
+- [A repair revived a volunteer's key that damage had hidden](damage-hid-a-key-from-its-end.md)
+- [A delete by a damaged index did nothing, or took another record](a-delete-trusted-the-index.md)
 - [A repair brought back use and jobs that a restore had forgotten](a-repair-undid-a-restore.md)
 
 ## Leaders, coordinators and bans

@@ -19,7 +19,7 @@ A retry that finds the job first claims it in its head, and so does a list of ba
 We also kept a front from starting a job that it was still storing. `test_a_job_whose_head_comes_just_after_it_was_missed_is_run` needs that start, and a front whose scan works can also finish its write. So it was undone.
 
 **Cost.** One write when a retry or a list first sees an open job, and three for a failed acceptance. A head has two more fields. Nothing changes for a job that is accepted at once.
-A model-run tester of the fix found the price of that write: while the store can only be read, as with SQLite on a full disk, such a retry or list gets 503, where 0.4.0 gave 200. That is open. Only the front that made a job can withdraw it, so that front could show it unclaimed.
+A model-run tester of the fix found the price of that write: while the store can only be read, as with SQLite on a full disk, such a retry or list got 503, where 0.4.0 gave 200. [That is mended](a-full-disk-hid-open-jobs.md), and a lone coordinator no longer makes that write.
 
 **What is left.** If the front dies, or stays cut off from the store while the others take over its jobs, the job runs. It is withdrawn if it is still open when that front is back, and pays for what it has used.
 The others can't do better at the time. In one history the store's reply arrived and the client got 200, and in another it was lost. The front is then cut off in both, and they see the same store. Paying back afterwards is possible, and was not built.

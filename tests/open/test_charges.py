@@ -1,14 +1,11 @@
 """Known bugs of charges, credit and retries. Each test asks for the right behaviour."""
 
-import asyncio
-
 import pytest
 
 from shoal.front import charges
 from shoal.front.accounts import use_records
 from shoal.front.charges import Meter, Tariff
 from shoal.store import base
-from shoal.store.base import StoreAway
 from tests.dispatch import test_chains
 from tests.dispatch.test_old_tickets import asked_pieces
 from tests.front.accounts.test_usage import add, started
@@ -31,18 +28,6 @@ async def test_a_job_costs_nothing_after_its_503_though_its_front_is_then_lost(r
     rig.fronts[1]._jobs.runner.roster.doubt()
     await outage.until_no_job_is_open()
     assert not await used_tokens(rig)
-
-
-@is_open("a-job-ran-after-its-503")
-async def test_a_job_is_shown_to_its_retry_while_the_store_takes_no_write(rig, monkeypatch, clients):  # noqa: F811
-    async def refuse(*_):
-        raise StoreAway
-
-    rig.script(automatic=False)
-    first = await clients[0].responses.create(**job(), **NAMED)
-    monkeypatch.setattr(rig.store, "cas", refuse)
-    (again,) = await asyncio.gather(clients[0].responses.create(**job(), **NAMED), return_exceptions=True)
-    assert getattr(again, "id", again) == first.id
 
 
 @is_open("use-beyond-a-full-page-was-free")

@@ -1,6 +1,7 @@
 """A job whose client got an error in place of its id does not run, unless somebody has seen it since."""
 
 import asyncio
+import os
 from functools import partial
 
 import openai
@@ -9,7 +10,10 @@ import pytest
 from shoal.front.accounts.keys import Account
 from shoal.front.ids import records
 from shoal.front.jobs import runner
+from shoal.front.jobs.records import BatchJob
 from shoal.front.jobs.storage import HEADS, QUEUE_ENTRIES
+from shoal.front.jobs.unsettled import Unsettled
+from shoal.process.shared_counts import HELD_BYTES, PROCESS_BYTES, SharedCounts
 from shoal.store.base import StoreAway
 from tests.front.ids.test_one_bill import used_tokens
 from tests.front.jobs.clients import job, jsonl, line, once, sdk, sweep_after
@@ -134,3 +138,71 @@ async def test_a_batch_that_a_list_has_shown_runs(rig, monkeypatch, clients, ord
     (shown,) = (await there.batches.list()).data
     await outage.end()
     assert has_ended(await here.batches.retrieve(shown.id))
+
+
+def fill_disk(rig, monkeypatch):
+    async def refuse(*_):
+        raise StoreAway
+
+    for call in "cas", "put_if_absent", "delete":
+        monkeypatch.setattr(rig.store, call, refuse)
+
+
+@pytest.fixture
+def siblings(rig, tmp_path):
+    """The two fronts share memory, as if of one coordinator. Gives what ends the first one's part."""
+    with (tmp_path / "counts").open("w+b") as file:
+        file.truncate(2 * PROCESS_BYTES)
+        for index, front in enumerate(rig.fronts):
+            held = SharedCounts(file.fileno(), index, 2).held
+            front._jobs.storage.unsettled = Unsettled(rig.roles[0].settings.name, held)
+        yield lambda: os.pwrite(file.fileno(), bytes(HELD_BYTES), 0)
+
+
+async def test_a_job_is_shown_to_its_retry_while_the_store_takes_no_write(rig, monkeypatch, clients, order):
+    (here, _), (calls, fields) = clients, order
+    rig.script(automatic=False)
+    first = await calls(here).create(**fields, **NAMED)
+    fill_disk(rig, monkeypatch)
+    assert (await calls(here).create(**fields, **NAMED)).id == first.id
+    assert [each.id for each in (await here.batches.list()).data] == [first.id] * (first.object == "batch")
+
+
+async def test_so_it_is_at_a_sibling(rig, monkeypatch, clients, order, siblings):
+    (here, there), (calls, fields) = clients, order
+    rig.script(automatic=False)
+    first = await calls(here).create(**fields, **NAMED)
+    fill_disk(rig, monkeypatch)
+    assert (await calls(there).create(**fields, **NAMED)).id == first.id
+
+
+async def test_a_sibling_claims_one_that_is_yet_to_be_withdrawn(rig, monkeypatch, clients, order, siblings):
+    (here, there), (calls, fields), outage = clients, order, Outage(rig, monkeypatch)
+    await refused(outage, calls(here).create(**fields, **NAMED))
+    id = (await calls(there).create(**fields, **NAMED)).id
+    await outage.end()
+    assert has_ended(await calls(here).retrieve(id)) and rig.started.qsize() == 1
+
+
+@pytest.mark.parametrize("order", ["batches"], indirect=True)
+async def test_a_siblings_list_leaves_it_out_for_as_long_as_its_front_lives(
+    rig, monkeypatch, clients, order, siblings
+):
+    (here, there), (_, fields), outage = clients, order, Outage(rig, monkeypatch)
+    await refused(outage, here.batches.create(**fields))
+    fill_disk(rig, monkeypatch)
+    assert not (await there.batches.list()).data
+    siblings()
+    assert len((await there.batches.list()).data) == 1
+
+
+@pytest.mark.parametrize("order", ["batches"], indirect=True)
+async def test_one_that_was_withdrawn_since_it_was_read_is_not_shown(
+    rig, monkeypatch, clients, order, siblings
+):
+    outage, storage = Outage(rig, monkeypatch), rig.fronts[1]._jobs.storage
+    await refused(outage, clients[0].batches.create(**order[1]))
+    (read,) = await storage.heads(BatchJob, "batch/")
+    await outage.end()
+    await until(lambda: not storage.unsettled.may_have(read))
+    assert await storage.claim(read) is None

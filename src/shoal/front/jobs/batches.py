@@ -118,7 +118,8 @@ class Batches:
 
     async def list(self, request: web.Request, account: Account) -> web.Response:
         stored = await self._storage.heads(BatchJob, keys_of("batch", account.name))
-        claimed = await asyncio.gather(*map(self._storage.claim, stored))
+        told = [each for each in stored if each.claimed() == each or each.name not in self._storage.unsettled]
+        claimed = await asyncio.gather(*map(self._storage.claim, told))
         batches = await asyncio.gather(*map(self._settle, filter(None, claimed)))
         return json_response(objects.page([*map(objects.batch_object, batches)], request.query, DEFAULT_PAGE))
 

@@ -52,6 +52,10 @@ class Uptime(NamedTuple):
     was_clock_believed: bool = True  # When this time was set. Releases before 0.4 did not ask.
     running_s: float = 0.0  # No earlier, by the cluster's running time. Releases before 0.4.1 have none.
 
+    @property
+    def coordinator(self) -> str:
+        return self.boot.partition(" ")[2]
+
     def after(self, wait_s: float) -> "Uptime":
         return self._replace(at_s=self.at_s + wait_s, running_s=self.running_s + wait_s)
 

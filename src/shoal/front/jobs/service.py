@@ -8,6 +8,7 @@ from functools import partial
 from aiohttp import web
 
 from shoal.cluster.endings.writer import Endings
+from shoal.cluster.stores import is_embedded
 from shoal.front.accounts.keys import ANONYMOUS, Account, Accounts
 from shoal.front.engines.gossip import Gossip
 from shoal.front.errors import ApiError
@@ -23,6 +24,7 @@ from shoal.front.jobs.requester import Requester
 from shoal.front.jobs.responses import Responses
 from shoal.front.jobs.runner import Runner
 from shoal.front.jobs.storage import Storage
+from shoal.front.jobs.unsettled import Unsettled
 from shoal.front.requests.router import Router
 from shoal.process.role import Role
 from shoal.store.base import Store
@@ -53,6 +55,8 @@ class Jobs:
         self.clock = clock = Clock(role.name, lambda: requester.usage.minute)
         self._role = role
         self.storage = storage = Storage(store, role.secrets.derive_all("jobs"), endings, clock.earliest)
+        if is_embedded(role.settings):
+            storage.unsettled = Unsettled(role.settings.name, role.counts.held)
         self.runner = runner = Runner(role.name, storage, clock, gossip.tell_of_jobs, obstacle, router.fleets)
         gossip.on_jobs = runner.hear
         room, self.pause = Room(storage), Pause(store, storage)

@@ -32,14 +32,18 @@ class Withdrawals:
     @contextlib.contextmanager
     def on_failure(self, job: Job, over: Name | None = None) -> Iterator[None]:
         """Around all that comes between a new job's first write and its client's answer."""
+        may_withdraw = self._storage.unsettled.add(job.name)
         try:
             yield
         except BaseException as failure:
             is_refusal = isinstance(failure, ApiError) and failure.status < 500  # Those leave no job.
-            if not is_refusal and len(self._due) < MOST:
+            if may_withdraw and not is_refusal and len(self._due) < MOST:
                 self._due[job.name] = job.withdrawn(), over
                 self._has_some.set()
             raise
+        finally:
+            if job.name not in self._due:
+                self._storage.unsettled.discard(job.name)
 
     async def run_forever(self) -> None:
         while await self._has_some.wait():
@@ -58,4 +62,5 @@ class Withdrawals:
             self._due[name] = self._due.pop(name)  # The others come first.
             return False
         del self._due[name]
+        self._storage.unsettled.discard(name)
         return True
