@@ -160,6 +160,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a pause, two fronts computed every line of a batch](two-fronts-ran-one-batch.md)
 - [A job ran and was charged after its client got 503 (partly open)](a-job-ran-after-its-503.md)
 - [A full disk hid open jobs from retries and lists](a-full-disk-hid-open-jobs.md)
+- [Batches seemed to pay too little after cuts of the store (no bug)](batches-seemed-to-pay-too-little.md)
 - [A job whose id was lost never ended](a-job-with-a-lost-id-never-ended.md)
 - [A publish failed the rest of a batch whose lines named their version](a-publish-failed-a-pinned-batch.md)
 - [A replaced key's stream read a job that started later](a-replaced-key-read-a-later-job.md)
