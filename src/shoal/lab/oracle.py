@@ -15,7 +15,7 @@ from shoal.lab.folded import compute_sums, read_slice
 from shoal.model.arithmetic import Floats
 from shoal.model.expert_layers import ExpertLayers
 from shoal.model.format import Model
-from shoal.model.trunk.forward import KVCache, Trunk
+from shoal.model.trunk.forward import PAGE_TOKENS, KVCache, Trunk
 from shoal.model.trunk.sampling import sample
 from shoal.reference import ROWS_PER_PASS, run_experts
 
@@ -34,7 +34,7 @@ class Question(msgspec.Struct):
 
 
 class Oracle:
-    """Works out replies on one machine. It keeps each one's KV, since most prompts go on from a reply."""
+    """Works out replies on one machine. It keeps each one's KV, since most prompts begin like another."""
 
     def __init__(self, model: Model) -> None:
         self._trunk, self._manifest = Trunk(model), model.manifest
@@ -43,7 +43,7 @@ class Oracle:
 
     def reply(self, request: Question) -> list[int]:
         tokens = array("i", [*request.prompt, *request.reply])
-        cache, read = self._take_turn(tokens)
+        cache, read = self._share_pages(tokens)
         while len(tokens) < len(request.prompt) + request.max_tokens:
             unread = tokens[read : read + ROWS_PER_PASS].tolist()
             logits, read = self._read(cache, unread, read), read + len(unread)
@@ -52,13 +52,15 @@ class Oracle:
         self._turns.appendleft((tokens[:read].tobytes(), cache))
         return tokens[len(request.prompt) :].tolist()
 
-    def _take_turn(self, tokens: "array[int]") -> tuple[KVCache, int]:
-        wanted = tokens[:-1].tobytes()
-        for place, (held, cache) in enumerate(self._turns):
-            if wanted.startswith(held):
-                del self._turns[place]
-                return cache, len(held) // tokens.itemsize
-        return self._trunk.new_cache(), 0
+    def _share_pages(self, tokens: "array[int]") -> tuple[KVCache, int]:
+        """Only full pages are shared, since nothing writes to them again."""
+        wanted, cache = tokens[:-1].tobytes(), self._trunk.new_cache()
+        for held, other in self._turns:
+            end = (len(cache.pages) + 1) * PAGE_TOKENS * tokens.itemsize
+            while end <= len(wanted) and held[:end] == wanted[:end]:
+                cache.pages.append(other.pages[len(cache.pages)])
+                end += PAGE_TOKENS * tokens.itemsize
+        return cache, cache.capacity
 
     def _read(self, cache: KVCache, tokens: list[int], position: int) -> Floats:
         """Returns the logits after them."""
