@@ -21,7 +21,7 @@ from shoal.market.market import Market
 from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import Slice, compute
 from shoal.model.experts.proof import Checker
-from shoal.model.experts.work import HEADER, PROOFS
+from shoal.model.experts.work import HEADER, PROOFS, split_work
 from shoal.wire import frames, messages
 from shoal.wire.cluster_map import Cell, ClusterMap
 from shoal.wire.credentials import Credentials
@@ -99,6 +99,8 @@ class World:
 
 
 class Emulated:
+    row_by_row = True
+
     def __init__(self, world, profile, hashes):
         self.world, self.profile = world, profile
         self.silent_until = 0.0
@@ -107,7 +109,9 @@ class Emulated:
         self.cached, self._wanted, self._loading = hashes, hashes, None
         self._session = world.dispatcher.connect(self, profile.network, world.now)
         budget_bytes = world.scale.budget_bytes(profile.group.budget_gb)
-        self._say(self._credentials.hello(budget_bytes, messages.Holdings(self.cached)))
+        self._say(
+            self._credentials.hello(budget_bytes, messages.Holdings(self.cached), row_by_row=self.row_by_row)
+        )
         if not world.market:
             grant = Grant(self._credentials.id, [(0, held) for held in hashes])
             world.at(2.0, world.tell, world, Grants(1, [grant]))
@@ -163,7 +167,13 @@ class Emulated:
         if nonce := frames.nonce_of(frame):
             size_bytes, proving_s = charges.compact_bytes(work, proofs), charges.proving_s(pieces)
             proofs = compact(self._slices, work, proofs, nonce + ticket)
-        due = self.timeline.answer(charges.expert_times(work, rows, pieces), size_bytes, proving_s)
+        if flags & frames.ROW_BY_ROW:  # The result is delivered whole, as a carrier would join it.
+            *early, last = (HEADER.unpack_from(each)[1] for each in split_work(work, self._slices[0].hidden))
+            for its_pieces in early:
+                self.timeline.compute_and_send(its_pieces, size_bytes / rows)
+            due = self.timeline.answer(last, size_bytes / rows)
+        else:
+            due = self.timeline.answer(charges.expert_times(work, rows, pieces), size_bytes, proving_s)
         result = frames.pack_result(call, sums, proofs if wants & PROOFS else b"")
         world.at(due + world.rng.expovariate(1 / LOOP_LATENESS_S), self._deliver, result)
         counts = world.counts

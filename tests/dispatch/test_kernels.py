@@ -97,7 +97,7 @@ def test_each_pick_that_stops_waiting_goes_once_to_a_holder_of_its_slice(name, s
 def test_a_calls_work_is_its_rows_with_only_its_picks():
     def check(traffic, run, bound, call, seat, wants, items, *_):
         rows, size = traffic.tables.rows, pool_of(traffic, bound).layer.row_bytes
-        work, pieces, _, overdue_at = result = run()
+        work, pieces, _, overdue_at, _ = result = run()
         asked = read_work(work, HIDDEN)
         assert (asked.wants, pieces) == (wants, len(pieces_of(items)))
         for sent, (row, picks) in zip(asked.rows, np.frombuffer(items, ITEM).tolist(), strict=True):

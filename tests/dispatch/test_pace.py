@@ -72,6 +72,26 @@ class Bench:
         return (seats.trip_s + seats.sum_s + 8 * seats.expert_s)[0] / (1.1 * TRIP_S + SUM_S + 8 * EXPERT_S)
 
 
+@pytest.mark.parametrize(
+    ("offered", "second_row", "expert_s", "busy_s"),
+    [
+        (False, 0x3E0, 0.0002, 0.002 + 2 * SUM_S),
+        (True, 0x3E0, 0.0002, 0.001 + 2 * SUM_S),
+        (True, 0x3E0, 0.002, 0.02 + SUM_S),
+        (True, 0x1F, 0.002, 0.01 + 2 * SUM_S),  # Reading the same experts twice would cost more.
+    ],
+)
+def test_a_reply_goes_row_by_row_where_that_is_quicker(offered, second_row, expert_s, busy_s):
+    bench, items = Bench(), pack_items([0, 1], [0x1F, second_row])
+    seats, calls, slot = bench.seats, bench.tables.calls, bench.tables.calls.claim()
+    seats.row_by_row[0], seats.sum_s[0], seats.expert_s[0] = offered, SUM_S, expert_s
+    *_, row_by_row = _kernels.write_call(
+        bench.tables.bound, bench.pool.bound, slot, 0, SUMS, items, True, 0.0
+    )
+    assert row_by_row == (offered and second_row != 0x1F)
+    assert calls.expected_s[slot] == pytest.approx(TRIP_S + busy_s)
+
+
 @pytest.mark.parametrize(("at_once", "a_step"), [(1, 1), (8, 1), (8, 8)])
 @pytest.mark.parametrize("seed", range(5))
 def test_predictions_settle_and_few_calls_are_overdue(seed, at_once, a_step):

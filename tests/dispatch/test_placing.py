@@ -132,6 +132,19 @@ def test_a_token_and_its_drafts_share_a_call_where_three_replies_would_not(bundl
     assert len(Layer(*holders, slices=1).cover(3, bundle_rows=bundle_rows)) == calls
 
 
+@pytest.mark.parametrize(("bundle_rows", "calls"), [(1, 1), (2, 2)])
+def test_on_a_crowded_network_lone_rows_share_a_call_but_two_bundles_dont(bundle_rows, calls):
+    layer = Layer(holder({0}, 0.02), holder({0}, 0.0201), slices=1)
+    layer.pool.arrange(NOW, queueing_delay=1.0)
+    assert [len(its) for its in layer.cover(4, bundle_rows=bundle_rows).values()] == [4 // calls] * calls
+
+
+@pytest.mark.parametrize(("row_by_row", "calls"), [(False, 2), (True, 1)])
+def test_a_holder_that_goes_row_by_row_gets_more_of_a_bundle(row_by_row, calls):
+    holders = [holder({0}, trip_s, expert_s=0.001, row_by_row=row_by_row) for trip_s in (0.01, 0.0101)]
+    assert len(Layer(*holders, slices=1).cover(3, bundle_rows=3)) == calls
+
+
 @pytest.mark.parametrize(("sums_per_s", "first"), [(6_000, 1), (12_000, 2)])
 def test_a_laptop_proves_before_a_phone_unless_the_gpu_is_too_few_for_the_sums(sums_per_s, first):
     ranking = Layer(holder(WHOLE, 0.01), holder({0, 1}, 0.02), holder({0}, 0.05)).pool.ranking

@@ -102,9 +102,8 @@ class Device(Actor):
         line = Line(self, self.receipts, lambda assignment: None)
         wire = self.wires[station.name] = Wire(station, self, line)
         holdings = messages.Holdings(list(self.slice_cache.slices))
-        line.open(
-            wire, self.credentials.hello(1 << 30, holdings), partial(self.credentials.sign, station.name)
-        )
+        hello = self.credentials.hello(1 << 30, holdings, row_by_row=self.rig.row_by_row)
+        line.open(wire, hello, partial(self.credentials.sign, station.name))
         self.rig.after(4 * self.delay_s, self.rig.grant, self)
 
 
@@ -112,6 +111,7 @@ class Rig:
     """Every dispatcher serves every layer. The rig itself plays the market."""
 
     network = None  # Of all devices. Otherwise each has its own.
+    row_by_row = False  # Whether they offer it. `works` and `lie` then get one row at a time.
 
     def __init__(
         self, dispatchers=1, policy=Policy, seed=0, models=None, drafter=None, rules=RULES, **engine

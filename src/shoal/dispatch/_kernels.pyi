@@ -92,8 +92,9 @@ def write_call(
     is_reply: bool,
     now: float,
     /,
-) -> tuple[bytes, int, int, float]:
-    """Books a call, and queues the proofs of its sums. Returns its work, pieces, id and `overdue_at`.
+) -> tuple[bytes, int, int, float, bool]:
+    """Books a call, and queues the proofs of its sums. Returns its work, pieces, id and `overdue_at`,
+    and whether it is to go row by row.
 
     The work is empty if the seat's carrier writes it.
     """

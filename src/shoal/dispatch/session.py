@@ -7,6 +7,7 @@ import msgspec
 from shoal.dispatch import limits
 from shoal.dispatch.devices.codec import Answer
 from shoal.dispatch.devices.device import ConnectedDevice
+from shoal.dispatch.devices.early_sums import EarlySums
 from shoal.dispatch.devices.handshake import Handshake, TurnedAway, Venue
 from shoal.dispatch.devices.slice_cache import SliceCache
 from shoal.dispatch.judging.credit import Credit
@@ -45,6 +46,7 @@ class Session:
         self._shared_chatter, self._renewed_at, self._held_heartbeats = shared_chatter, now, 0.0
         self._is_carried = isinstance(connection, Carried)
         self._handshake = Handshake(venue, connection)
+        self._early_sums = EarlySums()
         self._parts = bytearray()  # The end of the next claim.
         self.on_parts: Callable[[int], None] | None = None  # Hears their size.
 
@@ -61,6 +63,9 @@ class Session:
                 return
             elif frame and frame[0] == frames.RESULT:
                 if not self._on_result(device, frame, now):
+                    self._spend(1 + len(frame) // limits.FRAME_BYTES_A_UNIT, now)
+            elif frame and frame[0] == frames.EARLY_SUM:
+                if not self._on_early_sum(device, frame):
                     self._spend(1 + len(frame) // limits.FRAME_BYTES_A_UNIT, now)
             elif frame and frame[0] == frames.CLAIM:
                 self._on_claim(device, frame, now)
@@ -150,9 +155,16 @@ class Session:
                 f"a result frame has at least {frames.RESULT_HEADER_BYTES} bytes, not {len(frame)}"
             )
         if not self._is_carried:
-            return self._results.take(device, call_id, frame, now)
+            return self._results.take(device, call_id, self._early_sums.whole(call_id, frame), now)
         self._credit.on_stray(device, call_id)  # Its carrier knew of no such call when it came.
         return False
+
+    def _on_early_sum(self, device: ConnectedDevice, frame: bytes) -> bool:
+        """A carrier passes on only those that must be paid for."""
+        call = None if self._is_carried else self._results.owed_call(device, frames.call_of_early_sum(frame))
+        return bool(
+            call and self._early_sums.add(call.id, frame, call.items, call.holder.pool.layer.row_bytes)
+        )
 
     def _on_part(self, device: ConnectedDevice, frame: bytes, now: float) -> None:
         """Its size is paid for with its claim."""

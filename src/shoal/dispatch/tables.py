@@ -112,6 +112,7 @@ class Seats(Table):
     expert_s: Floats = column(float)
     quickest_s: Floats = column(float, inf)
     next_door: Flags = column(bool)
+    row_by_row: Flags = column(bool)  # It can send a row's sum while it computes the next.
     slack: Floats = column(float)
     taught: NDArray[np.uint8] = column(np.uint8)  # All that its real answers have had: SUMS, PROOFS or both.
 
@@ -126,6 +127,7 @@ class Seats(Table):
     short_until: Floats = column(float)  # Until then its batches are short, as it serves replies or should.
     planned: Ints = column(np.int32)  # Within a scan: its pieces so far, and the room in its batch.
     room_s: Floats = column(float)
+    party: Ints = column(np.int32)  # Of its last row in that scan. native/plan.h explains it.
 
     # Its health. The handicap is 0 if it serves, finite for a last resort, and infinite if it takes no calls.
     handicap_s: Floats = column(float)
@@ -169,6 +171,7 @@ class Calls(Table):
     sent_at: Floats = column(float)
     compute_s: Floats = column(float)
     send_s: Floats = column(float)
+    overlap_s: Floats = column(float)  # It does both for so long, if it goes row by row.
     cpu_done_at: Floats = column(float)
     expected_s: Floats = column(float)
     cpu_share: Floats = column(float)  # Of that: 0 if computing is hidden behind the uplink's queue.

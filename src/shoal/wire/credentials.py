@@ -34,9 +34,14 @@ class Credentials:
         return device_id(self.public_key, self.attestation)
 
     def hello(
-        self, budget_bytes: int, holdings: Holdings, name: str | None = None, owner: str | None = None
+        self,
+        budget_bytes: int,
+        holdings: Holdings,
+        name: str | None = None,
+        owner: str | None = None,
+        row_by_row: bool = False,
     ) -> Hello:
-        program = __version__, ARITHMETIC_LEVEL
+        program = __version__, ARITHMETIC_LEVEL, row_by_row
         return Hello(
             PROTOCOL, self.public_key, budget_bytes, holdings, name, owner, self.attestation, *program
         )

@@ -4,6 +4,7 @@ call:   kind, flags, lease count, call id, ticket, lease ids, work, a nonce if f
 result: kind, call id, size of the sums, sums, proofs
 claim:  kind, slice count, claim id, ticket, sizes of the work and the sums, slice hashes, work, sums, proofs
 part:   kind, some of the end of the next claim
+early:  kind, call id, the sum of that call's next row
 
 `shoal.model.experts.work` defines the work, the sums and the proofs. All numbers are little-endian.
 """
@@ -13,10 +14,11 @@ from typing import NamedTuple, TypeVar
 
 from shoal.errors import BadInput
 
-CALL, RESULT, CLAIM, PART = 1, 2, 3, 4
+CALL, RESULT, CLAIM, PART, EARLY_SUM = 1, 2, 3, 4, 5
 CONTROL = ord("{")
 HEDGE = 1  # A flag: these pieces were asked of another device too.
 COMPACT = 2  # A flag: the call ends with a nonce, and its proofs may be compact.
+ROW_BY_ROW = 4  # A flag: each row's sum is to be sent while the next is computed.
 NONCE_BYTES = 32
 MAX_FRAME_BYTES = 4 << 20
 PART_BYTES = 32 << 10
@@ -30,6 +32,8 @@ TICKET_BYTES = INTERVAL.size + AUTHENTICATOR_BYTES
 _CALL = struct.Struct(f"<BBHI{TICKET_BYTES}s")
 _RESULT = struct.Struct("<BxxxII")
 RESULT_HEADER_BYTES = _RESULT.size
+_EARLY_SUM = struct.Struct("<BxxxI")
+EARLY_SUM_HEADER_BYTES = _EARLY_SUM.size
 _CLAIM = struct.Struct(f"<BxHI{TICKET_BYTES}sII")
 
 Bytes = TypeVar("Bytes", bytes, memoryview)
@@ -92,6 +96,17 @@ def call_of_result(frame: bytes) -> int:
     call: int = (
         _RESULT.unpack_from(frame)[1] if len(frame) >= RESULT_HEADER_BYTES and frame[0] == RESULT else -1
     )
+    return call
+
+
+def pack_early_sum(call: int, packed: bytes) -> bytes:
+    return _EARLY_SUM.pack(EARLY_SUM, call) + packed
+
+
+def call_of_early_sum(frame: bytes) -> int:
+    """-1 unless the frame is an early sum."""
+    is_one = len(frame) >= EARLY_SUM_HEADER_BYTES and frame[0] == EARLY_SUM
+    call: int = _EARLY_SUM.unpack_from(frame)[1] if is_one else -1
     return call
 
 

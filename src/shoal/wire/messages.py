@@ -49,6 +49,7 @@ class Hello(Control):
     attestation: Attestation | None = msgspec.field(default=None, name="deed")
     release: Release = ""  # Of the worker's program, for the operator. 0.1 said none.
     arithmetic: Annotated[int, Meta(ge=1, le=1 << 16)] = 1  # The newest level that it computes.
+    row_by_row: bool = False  # It sends early sums for a call that asks for them.
 
 
 class Signature(Control):

@@ -64,7 +64,7 @@ class Worker:
         )
         self.receipts.on_refusal = self.downloads.suspect_damage
         self._credentials, self._fronts, self._cluster = credentials, fronts, cluster
-        self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner)
+        self._hello = partial(credentials.hello, budget_bytes, name=name, owner=owner, row_by_row=True)
         self._keepers: dict[str, asyncio.Task[None]] = {}
         self._claimer: asyncio.Task[None] | None = None
         self._save_up, self._claims_in_parts, self._compacts = save_up, claims_in_parts, compacts

@@ -10,7 +10,7 @@ import msgspec
 from shoal.errors import BadInput
 from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import Slice
-from shoal.model.experts.work import PROOFS
+from shoal.model.experts.work import PROOFS, split_work
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
 from shoal.worker.host import NO_RESULT, Host, compute
@@ -130,7 +130,7 @@ class Line:
             log.warning("ignored a message from a dispatcher: %s", error)
 
     def _on_call(self, frame: bytes) -> None:
-        call, _, ticket, lease_ids, work = frames.unpack_call(frame)
+        call, flags, ticket, lease_ids, work = frames.unpack_call(frame)
         leased = self._leased.get(lease_ids) or self._look_up(lease_ids)
         if leased is None or self._in_hand >= MAX_CALLS_IN_HAND:
             self.say(messages.Decline(call))
@@ -142,12 +142,22 @@ class Line:
             return
         self.calls += 1
         self._in_hand += 1
-        nonce = frames.nonce_of(frame)
+        nonce, earlier = frames.nonce_of(frame), list[tuple[bytes, bytes]]()
+        works = split_work(work, slices[0].hidden) if flags & frames.ROW_BY_ROW and slices else [work]
 
         def done(sums: bytes, proofs: bytes) -> None:
+            has_failed = (sums, proofs) == NO_RESULT or NO_RESULT in earlier
+            if len(earlier) + 1 < len(works):
+                earlier.append((sums, proofs))
+                if not has_failed:
+                    self.send(frames.pack_early_sum(call, sums))
+                return
             self._in_hand -= 1
-            if (sums, proofs) != NO_RESULT:
-                self._receipts.keep_result(receipt, (sums, proofs))
+            if not has_failed:
+                all_sums = sums
+                if earlier:
+                    all_sums, proofs = map(b"".join, zip(*earlier, (sums, proofs), strict=True))
+                self._receipts.keep_result(receipt, (all_sums, proofs))
                 if nonce and self._compacts:
                     proofs = compact(slices, work, proofs, nonce + ticket)
                 self.send(frames.pack_result(call, sums, proofs if work[WANTS_AT] & PROOFS else b""))
@@ -155,7 +165,8 @@ class Line:
                 self._receipts.forget(receipt)
                 self.say(messages.Decline(call))
 
-        compute(self._host, slices, work, done)
+        for each in works:
+            compute(self._host, slices, each, done)
 
     def _claim(self, receipt: Receipt) -> None:
         claim = self._receipts.begin_claim(self.awaiting, receipt)

@@ -40,6 +40,7 @@ SAVING_STEP_S = 0.05
 PING_EVERY_S = 0.2  # Only while a download and calls share the link.
 # Below this many weights read, a call costs less than the trip to a thread would add to it.
 INLINE_WEIGHTS = 250_000_000
+INLINE_SHARE_WHILE_SENDING = 0.1  # Of those, if it would also hold up a frame that is ready to leave.
 
 T = TypeVar("T")
 
@@ -66,6 +67,7 @@ class WebSocket:
         self.task = asyncio.create_task(self._read())
 
     def send(self, frame: bytes) -> None:
+        self._uplink.has_new_frame = True
         self._unsent.put_nowait(frame)
         if self._unsent.qsize() > MAX_UNSENT_FRAMES:
             self.close()
@@ -120,9 +122,11 @@ class Uplink:
         self._bytes_per_s, self._count = bytes_per_s, count
         self._turn = asyncio.Lock()
         self._saved_bytes = 0.0
+        self.has_new_frame = False  # It can't leave before the event loop has turned.
 
     async def admit(self, size_bytes: int, *, is_claim: bool = False) -> None:
         self._count(size_bytes)
+        self.has_new_frame = False
         saved_bytes = min(self._saved_bytes, size_bytes) if is_claim else 0
         self._saved_bytes -= saved_bytes
         await self._pay(size_bytes - saved_bytes)
@@ -268,7 +272,8 @@ class Machine:
         self._downlink.note_call()
         pieces = HEADER.unpack_from(work)[1]
         weights = pieces * 3 * slices[0].hidden * slices[0].intermediate
-        if weights < self._inline_weights and not self._calls_in_thread:
+        share = INLINE_SHARE_WHILE_SENDING if self._uplink.has_new_frame else 1
+        if weights < share * self._inline_weights and not self._calls_in_thread:
             done(*self._compute(slices, work))
             return
 

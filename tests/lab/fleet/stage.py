@@ -34,6 +34,7 @@ class Peer:
         self.forwarded, self.connection, self._stage = forwarded, connection, stage
         self.cached: list[str] = []
         self.results: list[tuple[int, bytes, bytes]] = []
+        self.early_sums: list[bytes] = []
         self.claims: list[frames.Claim] = []
         self.closed = False
 
@@ -49,16 +50,18 @@ class Peer:
         await until(lambda: info.hash in self.cached)
         self.say(messages.Leases([(lease, info.hash)]))
 
-    def call(self, wants: int = BOTH, lease: int = 1) -> int:
+    def call(self, wants: int = BOTH, lease: int = 1, rows: int = 1, flags: int = 0) -> int:
         call = next(self._stage.calls)
         ticket = frames.INTERVAL.pack(bytes(16), call, 1) + bytes(frames.AUTHENTICATOR_BYTES)
-        work = self._stage.work(wants)
-        self.connection.send(frames.pack_call(call, 0, ticket, frames.pack_lease_ids([lease]), work))
+        work = self._stage.work(wants, rows)
+        self.connection.send(frames.pack_call(call, flags, ticket, frames.pack_lease_ids([lease]), work))
         return call
 
     def on_frame(self, frame: bytes) -> None:
         if frame[0] == frames.RESULT:
             self.results.append(frames.unpack_result(frame))
+        elif frame[0] == frames.EARLY_SUM:
+            self.early_sums.append(frame[frames.EARLY_SUM_HEADER_BYTES :])
         elif frame[0] == frames.CLAIM:
             self.claims.append(frames.unpack_claim(frame))
             self.say(messages.Fates(claims_credited=[self.claims[-1].id]))
@@ -92,12 +95,13 @@ class Stage:
         self.calls = count(1)
         self.cells: list[Cell] = []
 
-    def work(self, wants: int) -> bytes:
+    def work(self, wants: int, rows: int = 1) -> bytes:
         values = np.arange(self.models[0].manifest.architecture.hidden).astype(np.int8)
-        return encode_work(Work(self.models[0].manifest.floors[0], wants, [Row(0.1, values, [(0, 0.5)])]))
+        each = [Row(0.1, values, [(at, 0.5)]) for at in range(rows)]
+        return encode_work(Work(self.models[0].manifest.floors[0], wants, each))
 
-    def right_answer(self, wants: int = BOTH) -> tuple[bytes, bytes]:
-        return compute((Slice.load(self.models[0].path(self.first_slice.hash)),), self.work(wants))
+    def right_answer(self, wants: int = BOTH, rows: int = 1) -> tuple[bytes, bytes]:
+        return compute((Slice.load(self.models[0].path(self.first_slice.hash)),), self.work(wants, rows))
 
     async def peer(self, number: int) -> Peer:
         await until(lambda: len(self.peers) > number)

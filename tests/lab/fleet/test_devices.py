@@ -21,6 +21,7 @@ from shoal.lab.fleet.roster import draw_roster
 from shoal.lab.fleet.summary import Serving, summarize
 from shoal.lab.fleet.world import World
 from shoal.model.experts.work import BOTH, PROOFS, SUMS
+from shoal.wire import frames
 from shoal.wire.credentials import device_id
 from shoal.wire.messages import Fates, Leases, Refusal
 from shoal.worker.receipts import MAX_KEPT_BYTES
@@ -201,6 +202,20 @@ async def test_a_lie_is_in_what_is_sent_and_stays_in_the_claim(
     assert [(claim.sums, claim.proofs if wants & PROOFS else b"") for claim in peer.claims] == told[3:]
     assert world.tally.verdicts == Verdicts(corrupt_used=1, corrupt_refused=2)
     assert device.book.account.sent == 0
+
+
+@pytest.mark.parametrize("lies", [0, 1])
+async def test_a_claim_has_all_the_sums_that_went_row_by_row(stage: Stage, tmp_path: Path, lies: int) -> None:
+    async with running(stage, tmp_path, lies=lies):
+        peer = await stage.peer(0)
+        await peer.lease(stage.first_slice)
+        call = peer.call(SUMS, rows=2, flags=frames.ROW_BY_ROW)
+        await until(lambda: peer.results)
+        peer.say(Fates(unchecked=[call]))
+        await until(lambda: peer.claims)
+    (early,), ((_, last, _),), (claim,) = peer.early_sums, peer.results, peer.claims
+    sums, proofs = stage.right_answer(SUMS, rows=2)
+    assert (claim.sums, claim.proofs) == (early + last, proofs) and (claim.sums != sums) == lies
 
 
 async def test_a_stubborn_device_claims_a_new_version_and_computes_the_old(

@@ -40,6 +40,14 @@ def test_calls_queue_for_each_resource(load: dict[str, int]) -> None:
     assert [call(timeline, 0, **load) for _ in range(3)] == pytest.approx([0.07, 0.09, 0.11])
 
 
+@pytest.mark.parametrize(("experts", "due"), [(1, 0.004 + 0.020 + 0.05), (4, 0.032 + 0.010 + 0.05)])
+def test_an_early_sum_leaves_while_the_next_row_is_computed(experts: int, due: float) -> None:
+    timeline = phone()
+    timeline.receive(0, 0)
+    timeline.compute_and_send(experts, 10_000)
+    assert timeline.answer(experts, 10_000) == pytest.approx(due)
+
+
 def test_a_pong_waits_for_the_uplink_and_the_round_trip() -> None:
     timeline = phone()
     call(timeline, 0, up_bytes=100_000)

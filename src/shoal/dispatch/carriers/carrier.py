@@ -15,6 +15,7 @@ from shoal.dispatch._kernels import write_work
 from shoal.dispatch.carriers import messages as m
 from shoal.dispatch.carriers.backlog import Backlog
 from shoal.dispatch.devices.codec import CallCodec
+from shoal.dispatch.devices.early_sums import EarlySums
 from shoal.dispatch.devices.tickets import Tickets
 from shoal.dispatch.limits import RETRY_AFTER_S
 from shoal.dispatch.shared_memory import LEAST_RING_BYTES, RingWriter, map_region
@@ -50,8 +51,12 @@ class CarriedDevice:
         # By call: proofs that wait for their check. No other frame waits, so a stranger can't pile any up.
         self.waiting: dict[int, tuple[bytes, float]] = {}
         self._carrier, self._unasked, self._ping = carrier, 0, 0
+        self._early_sums = EarlySums()
 
     def on_frame(self, frame: bytes) -> None:
+        owed = self.owed.get(call := frames.call_of_early_sum(frame))
+        if owed and self._early_sums.add(call, frame, owed[1].items, owed[0].layout[1]):
+            return
         owed, now = self.owed.get(call := frames.call_of_result(frame)), self._carrier.now()
         if owed and owed[1].wants == PROOFS and call not in self.waiting:
             self.waiting[call] = frame, now
@@ -104,6 +109,7 @@ class CarriedDevice:
                 self.socket.close()
             return
         holding, ask, binding, waited_s = owed
+        frame = self._early_sums.whole(ask.call, frame)
         work = write_work(*holding.layout, ask.wants, ask.items) if ask.wants & PROOFS else b""
         terms, parts = holding.codec.check(frame, ask.wants, ask.items, work, binding)
         came_at = read_at - 2 * waited_s  # Results lie unread for about as long as orders do.

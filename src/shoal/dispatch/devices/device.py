@@ -54,6 +54,7 @@ class ConnectedDevice:
         seats.device[seat], seats.heard_at[seat], seats.called_at[seat] = self, now, now
         # From a random start, so that a result sent to the wrong dispatcher matches no call there.
         seats.booked[seat] = seats.answered[seat] = random.getrandbits(32)
+        seats.row_by_row[seat] = hello.row_by_row
         self.pace, self.conduct = Pace(seats, seat, rules), Conduct(rules)
         self.state, self.state_since = State.SERVING, now
         self.ping: tuple[int, float] | None = None  # The nonce that it owes, and since when.

@@ -97,6 +97,9 @@ class Results:
             self._planner.pass_on(call, now)
         return True
 
+    def owed_call(self, device: ConnectedDevice, call_id: int) -> Call | None:
+        return self._owed[device.seat].get(call_id)
+
     def hedge_overdue(self, by: float, now: float) -> None:
         seats, calls = self._tables.seats, self._tables.calls
         overdue = self._caller.take_overdue(by)
@@ -145,7 +148,7 @@ class Results:
 
     def on_decline(self, device: ConnectedDevice, call_id: int, now: float) -> bool:
         """Returns False if no such call is owed."""
-        if (call := self._owed[device.seat].get(call_id)) is None:
+        if (call := self.owed_call(device, call_id)) is None:
             return False
         self._on_missed(call, now)
         device.on(Event.SILENT, now)

@@ -109,12 +109,14 @@ static inline bool is_call(const Tables *t, Size call, Size seat, int64_t number
 /* A call queues for its device's processor, then for its uplink, and its answer comes a round trip later. */
 static void book(Tables *t, const Pool *l, Size call, Size seat, double now) {
     const double cpu_at = later(t->seats.cpu_at[seat], now) + t->calls.compute_s[call];
-    const bool hidden = t->seats.uplink_at[seat] > cpu_at;
+    const double ready_at = cpu_at - t->calls.overlap_s[call];
+    const bool hidden = t->seats.uplink_at[seat] > ready_at;
     t->seats.cpu_at[seat] = t->calls.cpu_done_at[call] = cpu_at;
-    t->seats.uplink_at[seat] = later(t->seats.uplink_at[seat], cpu_at) + t->calls.send_s[call];
+    t->seats.uplink_at[seat] = later(t->seats.uplink_at[seat], ready_at) + t->calls.send_s[call];
     const double expected_s = t->seats.uplink_at[seat] + t->seats.trip_s[seat] - now;
+    const bool is_slower = t->calls.compute_s[call] > t->calls.send_s[call]; /* Then sending is what is hidden. */
     t->calls.expected_s[call] = expected_s;
-    t->calls.cpu_share[call] = hidden ? 0 : (cpu_at - now) / expected_s;
+    t->calls.cpu_share[call] = hidden ? 0 : ((is_slower ? cpu_at : ready_at) - now) / expected_s;
     t->calls.overdue_at[call] = now + expected_s + later(t->seats.slack[seat] * expected_s, l->least_slack_s);
     double *bound = &t->calls.run_overdue_at[call / RUN_SLOTS];
     if (t->calls.overdue_at[call] < *bound) *bound = t->calls.overdue_at[call];
@@ -150,17 +152,21 @@ KERNEL(write_call) {
 
     if (wants == SUMS) EACH_ITEM(item, items) move_picks(t, *item, SUM_ASKED);
     const double proof_s = t->seats.proof_s[seat], expert_s = t->seats.expert_s[seat];
-    const double compute_s = (experts + (pieces - experts) * l->repeated_expert_cost) * expert_s;
+    double compute_s = (experts + (pieces - experts) * l->repeated_expert_cost) * expert_s;
     const double send_s =
         (wants & SUMS ? items.count * t->seats.sum_s[seat] : 0) + (wants & PROOFS ? pieces * proof_s : 0);
-    t->calls.compute_s[call] = compute_s, t->calls.send_s[call] = send_s;
+    /* Row by row, an expert's weights are read again for each. And only a reply is worth the frames. */
+    const double apart_s = pieces * expert_s, overlap_s = fmin(apart_s, send_s) * (1 - 1.0 / Py_MAX(items.count, 1));
+    const bool row_by_row = is_reply && wants == SUMS && t->seats.row_by_row[seat] && overlap_s > apart_s - compute_s;
+    if (row_by_row) compute_s = apart_s;
+    t->calls.compute_s[call] = compute_s, t->calls.send_s[call] = send_s, t->calls.overlap_s[call] = row_by_row * overlap_s;
     t->calls.pieces[call] = (int32_t)pieces, t->calls.wants[call] = (uint8_t)wants, t->calls.fate[call] = OWED;
     book(t, l, call, seat, now);
     l->booked[wants == PROOFS] += later(compute_s, send_s) / later(proof_s, expert_s);
     if (is_reply)
         t->seats.short_until[seat] = t->seats.replies_until[seat] = now + l->short_batch_trips * t->seats.trip_s[seat];
     return TUPLE(work, PyLong_FromSsize_t(pieces), PyLong_FromUnsignedLong((uint32_t)t->calls.number[call]),
-                 PyFloat_FromDouble(t->calls.overdue_at[call]));
+                 PyFloat_FromDouble(t->calls.overdue_at[call]), PyBool_FromLong(row_by_row));
 }
 
 KERNEL(note_sent) {
@@ -193,11 +199,11 @@ KERNEL(note_answer) {
     if (number <= t->seats.answered[seat]) Py_RETURN_FALSE;
     t->seats.answered[seat] = number;
 
-    double uplink_at = now - t->seats.trip_s[seat], cpu_at = uplink_at - t->calls.send_s[call];
+    double uplink_at = now - t->seats.trip_s[seat], cpu_at = uplink_at - t->calls.send_s[call] + t->calls.overlap_s[call];
     if (!t->calls.cpu_share[call]) cpu_at = fmin(cpu_at, t->calls.cpu_done_at[call]);
     while (is_call(t, call = t->calls.later_call[call], seat, ++number)) {
         cpu_at = later(cpu_at, t->calls.sent_at[call]) + t->calls.compute_s[call];
-        uplink_at = later(uplink_at, cpu_at) + t->calls.send_s[call];
+        uplink_at = later(uplink_at, cpu_at - t->calls.overlap_s[call]) + t->calls.send_s[call];
     }
     t->seats.cpu_at[seat] = cpu_at, t->seats.uplink_at[seat] = uplink_at;
     Py_RETURN_TRUE;

@@ -1,10 +1,11 @@
 /* The scans that find holders for rows' sums. */
 #include "plan.h"
 
-/* A call is computed whole before any of it is sent, so a row that joins one also puts off its upload. */
+/* If a call is computed whole before any of it is sent, a row that joins it also puts off its upload. */
 static inline double sent_from(const Plan *p, Size holder, int pieces) {
     const double compute_s = pieces * SEAT(expert_s, holder);
-    if (SEAT(planned, holder)) return SEAT(uplink_at, holder) + compute_s;
+    const bool is_whole = !(p->for_replies && SEAT(row_by_row, holder));
+    if (SEAT(planned, holder) && is_whole) return SEAT(uplink_at, holder) + compute_s;
     return later(later(SEAT(cpu_at, holder), p->now) + compute_s, SEAT(uplink_at, holder));
 }
 
@@ -33,12 +34,17 @@ static void give(Plan *p, Size holder, Item item) {
     p->count++, p->farthest = Py_MAX(p->farthest, holder);
     SEAT(uplink_at, holder) = sent_from(p, holder, pieces) + SEAT(sum_s, holder);
     SEAT(cpu_at, holder) = later(SEAT(cpu_at, holder), p->now) + pieces * SEAT(expert_s, holder);
-    SEAT(planned, holder) += pieces;
+    SEAT(planned, holder) += pieces, SEAT(party, holder) = p->party;
 }
 
 static inline int bundle_rows(const Tables *t, int64_t row) {
     const Size head = t->rows.head[row];
     return head >= 0 && head < t->rows.size ? Py_MAX(t->rows.bundle_rows[head], 1) : 1;
+}
+
+/* A bundle that began in another's call would hold that up, and still need one of its own for the rest. */
+static inline bool saves_a_call(const Plan *p, Size holder) {
+    return SEAT(planned, holder) && SEAT(party, holder) == p->party;
 }
 
 static bool cover_row(Plan *p, Item item) {
@@ -47,6 +53,7 @@ static bool cover_row(Plan *p, Item item) {
     const double rows = bundle_rows(p->t, item.row), longest_s = l->longest_queue_units * l->unit_s;
     const double call_cost_s = rows * l->call_cost_rows * l->reply_s;
     p->queue_weight = l->queue_weight / rows;
+    p->party = rows > 1 && p->for_replies ? p->t->rows.head[item.row] + 1 : 0;
     double earliest_s[MAX_PICKS], latest_s = INFINITY, deadline_s = INFINITY;
     Size earliest[MAX_PICKS], found = 0;
     int pieces[MAX_PICKS]; /* That share the pick's slice. */
@@ -81,7 +88,7 @@ static bool cover_row(Plan *p, Item item) {
             int fit = count_of(each->picks & left);
             while (fit >= most && finish_s(p, each->holder, fit) > deadline_s) fit--;
             if (fit < most) continue;
-            const double takes_s = finish_s(p, each->holder, fit) + (SEAT(planned, each->holder) ? 0 : call_cost_s);
+            const double takes_s = finish_s(p, each->holder, fit) + (saves_a_call(p, each->holder) ? 0 : call_cost_s);
             if (fit > most || takes_s < best_s) best = each, most = fit, best_s = takes_s;
         }
         if (best) {
@@ -191,7 +198,7 @@ static PyObject *place(Plan *p, Slots rows, Size most, bool (*place_row)(Plan *,
 }
 
 KERNEL(cover) {
-    Plan p = {0};
+    Plan p = {.for_replies = true};
     Slots rows;
     Size most;
     if (!PARSE("TPRnnd", &p.t, &p.l, &rows, &most, &p.avoided_seat, &p.now)) return NULL;

@@ -17,13 +17,15 @@ typedef struct {
     Tables *t;
     const Pool *l;
     double now, long_units;
+    bool for_replies;
     Size avoided_seat, count;
     Size farthest; /* No later holder has a share. */
     Share *shares;
     Candidate *candidates;
     Size *open, open_count, examined; /* Of the first so many holders, those that a batch may go to. */
     const uint16_t *slices; /* Of the row that is being placed, */
-    double queue_weight;    /* and what a queue weighs for it. */
+    double queue_weight;    /* what a queue weighs for it, */
+    int32_t party;          /* and with whom it likes to share a call: its bundle's head + 1, or 0 for lone rows. */
 } Plan;
 
 #define SEAT(column, holder) (p->t->seats.column[p->l->seats[holder]])

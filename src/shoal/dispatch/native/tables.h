@@ -25,12 +25,14 @@ typedef struct {
     X(double, slack, 1) X(double, cpu_at, 1) X(double, uplink_at, 1) X(double, short_until, 1)             \
     X(double, replies_until, 1) X(double, handicap_s, 1) X(double, heard_at, 1) X(double, called_at, 1)    \
     X(double, room_s, 1) X(int32_t, planned, 1) X(bool, next_door, 1) X(int64_t, booked, 1)                \
-    X(int64_t, answered, 1) X(int32_t, latest_call, 1) X(uint8_t, carrier, 1)
+    X(int64_t, answered, 1) X(int32_t, latest_call, 1) X(uint8_t, carrier, 1) X(bool, row_by_row, 1)       \
+    X(int32_t, party, 1)
 #define CALLS(X)                                                                                          \
     X(int32_t, seat, 1) X(int64_t, number, 1) X(int32_t, later_call, 1) X(int32_t, pieces, 1)              \
     X(uint8_t, wants, 1) X(int32_t, in_flight, 1) X(double, sent_at, 1) X(double, compute_s, 1)            \
     X(double, send_s, 1) X(double, cpu_done_at, 1) X(double, expected_s, 1) X(double, cpu_share, 1)        \
     X(double, overdue_at, 1) X(double, took_s, 1) X(int32_t, unjudged_sums, 1) X(uint8_t, fate, 1)       \
+    X(double, overlap_s, 1)                                                                               \
     X(double, run_overdue_at, 1) X(Object, owed, 1) X(Object, run, 1) X(int64_t, first, 1) X(double, tick_at, 1)
 #define ROWS(X)                                                                                           \
     X(Object, data, 1) X(int64_t, offset, 1) X(int32_t, head, 1) X(int32_t, pool, 1) X(double, order, 1)   \

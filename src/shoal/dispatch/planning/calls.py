@@ -70,7 +70,7 @@ class Caller:
         """`hedged` is the call that this one stands in for."""
         tables, device, is_probe = self._tables, holder.device, purpose is PROBE
         slot, sent_at = tables.calls.claim(), self.lag.clock() or now
-        work, pieces, call_id, overdue_at = _kernels.write_call(
+        work, pieces, call_id, overdue_at, row_by_row = _kernels.write_call(
             tables.bound, holder.pool.bound, slot, holder.seat, wants, items, purpose is REPLY, sent_at
         )
         # A probe uses up no numbers, since a link vouches for all those before it.
@@ -78,7 +78,7 @@ class Caller:
         link = self.link_of(device.id, run, first, asked)
         if not is_probe:
             self.on_asked(device.id, run, first, pieces)
-        flags = 0
+        flags = frames.ROW_BY_ROW if row_by_row else 0
         call = self.owed[holder.seat][call_id] = Call(slot, call_id, holder, wants, items, work, purpose)
         _kernels.note_sent(tables.bound, slot, call, run, first, now)
         if wants == PROOFS and pieces >= holder.pool.compact_from and not device.pace.is_next_door:

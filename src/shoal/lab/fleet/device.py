@@ -19,7 +19,7 @@ from shoal.lab.fleet.world import World
 from shoal.lab.folded import CompactProof, compact, compute, compute_sums
 from shoal.model.experts.compact_numpy import MAGIC
 from shoal.model.experts.expert import Slice
-from shoal.model.experts.work import PROOFS, SUMS
+from shoal.model.experts.work import HEADER, PROOFS, SUMS
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.credentials import Credentials
 from shoal.wire.messages import MAX_NAME_CHARS, Assignment, Directory
@@ -134,29 +134,38 @@ class EmulatedDevice:
         return session
 
     def compute(self, slices: tuple[Slice, ...], work: bytes, done: Callable[[bytes, bytes], None]) -> None:
-        """Computes at once. The result's frame is then held back until the device would have sent it."""
+        """Computes at once. The result's frame is then held back until the device would have sent it.
+
+        The work is the call's, or one row's of it.
+        """
         call, charges = self.call, self._charges
         if call is None:  # For a claim.
             done(*compute(slices, work))
             return
+        rows, pieces, _, _ = HEADER.unpack_from(work)
         if self._lies or self._faked:
-            sums, proofs = self._cheat(call, slices, work, *compute(slices, work))
+            sums, proofs = self._cheat(call, slices, work, rows / call.rows, *compute(slices, work))
         elif not (call.nonce and self._world.is_folded):
             sums, proofs = compute(slices, work, with_proofs=bool(call.wants & PROOFS))
         else:  # The session finishes the proof, of which the worker gets only the first byte.
             call.proof = CompactProof(slices, work, call.nonce + call.ticket)
             sums, proofs = compute_sums(slices, work)[0] if call.wants & SUMS else b"", MAGIC
         if call.proof:
-            call.result_bytes = RESULT_HEADER_BYTES + len(sums) + call.proof.size_bytes
+            size_bytes: float = RESULT_HEADER_BYTES + len(sums) + call.proof.size_bytes
         elif call.nonce:
-            call.result_bytes = charges.compact_bytes(work, proofs)
+            size_bytes = charges.compact_bytes(work, proofs)
             if self._world.is_folded:
                 proofs = compact(slices, work, proofs, call.nonce + call.ticket)
         else:
-            call.result_bytes = charges.result_bytes(call.rows, call.pieces, call.wants, sums, proofs)
-        expert_times = charges.expert_times(work, call.rows, call.pieces)
-        proving_s = charges.proving_s(call.pieces) if call.nonce else 0.0
-        call.due = self.timeline.answer(expert_times, call.result_bytes, proving_s)
+            size_bytes = charges.result_bytes(rows, pieces, call.wants, sums, proofs)
+        expert_times = charges.expert_times(work, rows, pieces)
+        call.result_bytes += size_bytes
+        call.rows_computed += rows
+        if call.rows_computed < call.rows:
+            self.timeline.compute_and_send(expert_times, size_bytes)
+        else:
+            proving_s = charges.proving_s(pieces) if call.nonce else 0.0
+            call.due = self.timeline.answer(expert_times, size_bytes, proving_s)
         done(sums, proofs)
 
     def note_assignment(self, assignment: Assignment) -> None:
@@ -207,9 +216,15 @@ class EmulatedDevice:
         )
 
     def _cheat(
-        self, call: TappedCall, slices: tuple[Slice, ...], work: bytes, sums: bytes, proofs: bytes
+        self,
+        call: TappedCall,
+        slices: tuple[Slice, ...],
+        work: bytes,
+        share: float,
+        sums: bytes,
+        proofs: bytes,
     ) -> tuple[bytes, bytes]:
-        """Only what is sent is corrupted."""
+        """Only what is sent is corrupted. The work has this share of the call's rows."""
         rng, slice_cache, sends_proofs = self._world.rng, self.slice_cache, call.wants & PROOFS
         told_sums, told_proofs = sums, proofs
         if slice_cache.faked:
@@ -218,16 +233,15 @@ class EmulatedDevice:
                 for slice_hash, weights in slice_cache.faked.items()
             }
             told_sums, told_proofs = compute(tuple(old.get(id(held), held) for held in slices), work)
-        if rng.random() < self._lies:
+        if rng.random() < 1 - (1 - self._lies) ** share:
             if sums and (not sends_proofs or rng.random() < 0.5):
                 told_sums = corrupt(told_sums, rng)
             else:
                 told_proofs = corrupt(told_proofs, rng)
-        call.corrupt = told_sums != sums or bool(sends_proofs and told_proofs != proofs)
-        if not call.corrupt:
-            return sums, proofs
-        call.lie = told_sums, told_proofs
-        return call.lie
+        if told_sums != sums or (sends_proofs and told_proofs != proofs):
+            call.corrupt, sums, proofs = True, told_sums, told_proofs
+        call.lie = call.lie[0] + sums, call.lie[1] + proofs
+        return sums, proofs
 
     def _note_holdings(self) -> None:
         for session in self.sessions:

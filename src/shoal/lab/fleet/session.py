@@ -152,6 +152,9 @@ class EmulatedConnection:
                 self._prove_later(call)
             else:
                 self._send_when_due(call)
+        elif frame[0] == frames.EARLY_SUM:
+            assert self._device.call
+            self._device.call.early_sums += (frame,)
         elif frame[0] == frames.CLAIM:
             claim = frames.unpack_claim(frame)
             if (call := self._device.book.claimable.get(claim.ticket)) and call.corrupt:
@@ -179,7 +182,8 @@ class EmulatedConnection:
         self._timers.fire()
 
     def _send_when_due(self, call: TappedCall) -> None:
-        call.due -= len(call.result) * self._paced_byte_s  # Then its last byte leaves on time.
+        if self._paced_byte_s:  # Then its last byte leaves on time.
+            call.due -= sum(map(len, (*call.early_sums, call.result))) * self._paced_byte_s
         self._timers.at(call.due, self._emit_result, call)
 
     def count_traffic(self) -> None:
@@ -242,11 +246,13 @@ class EmulatedConnection:
         if self._device.absences:
             self._unsent.append(call)
         elif self._socket_open:
+            for frame in call.early_sums:
+                self._socket.send(frame)
             self._write(call.result, call.result_bytes)
             self.tap.on_result_sent(call, now)
             if self._device.replays:
                 self._device.replay(call.result, call.result_bytes)
-            call.result = b""
+            call.early_sums, call.result = (), b""
 
     def _emit(self, sized_frame: tuple[bytes, float], now: float) -> None:
         frame, size_bytes = sized_frame

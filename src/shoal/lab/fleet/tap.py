@@ -29,10 +29,12 @@ class TappedCall(msgspec.Struct, gc=False):
     nonce: bytes = b""  # If its proofs may be compact.
     proof: CompactProof | None = None  # While it is being made.
     due: float = 0.0  # When its result should leave.
-    result: bytes = b""  # The frame, until it is sent.
-    result_bytes: float = 0.0  # At full size.
+    rows_computed: int = 0
+    early_sums: tuple[bytes, ...] = ()  # Their frames, and the result's, until they are sent.
+    result: bytes = b""
+    result_bytes: float = 0.0  # Of them all, at full size.
     corrupt: bool = False
-    lie: tuple[bytes, bytes] = (b"", b"")  # The sums and proofs that it told, if it is corrupt.
+    lie: tuple[bytes, bytes] = (b"", b"")  # The sums and proofs that it told, if its device cheats.
     stale: bool = False
     sent: bool = False
 

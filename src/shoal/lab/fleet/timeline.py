@@ -81,15 +81,19 @@ class Timeline:
         `proving_s` is what a server's core would take for its compact proof.
         """
         group, draw = self._group, self._rng.random
-        start = self._busy_until if self._busy_until > self._down_until else self._down_until
-        if proving_s:
-            proving_s *= max(1.0, PHONE_PROVING_TIMES * self._expert_s / PHONE_EXPERT_S)
-        done = self._busy_until = start + (expert_times * self._expert_s + proving_s) * self.slowness
-        sent = self._upload(done, size_bytes)
+        sent = self.compute_and_send(expert_times, size_bytes, proving_s)
         due = sent + self._rtt_s * self.slowness * (1 - group.jitter * math.log(1 - draw()))
         if draw() < group.slow_rate and group.slow_s_range:
             due += group.slow_s_range.draw(self._rng)
         return self._stalls.in_order(due) if self._stalls else due
+
+    def compute_and_send(self, expert_times: float, size_bytes: float, proving_s: float = 0.0) -> float:
+        """When its last byte leaves. An early sum needs no more, since it is of no use before its result."""
+        start = self._busy_until if self._busy_until > self._down_until else self._down_until
+        if proving_s:
+            proving_s *= max(1.0, PHONE_PROVING_TIMES * self._expert_s / PHONE_EXPERT_S)
+        done = self._busy_until = start + (expert_times * self._expert_s + proving_s) * self.slowness
+        return self._upload(done, size_bytes)
 
     def say(self, now: float, size_bytes: float) -> float:
         """When any other frame does. These keep their order, and wait for what they may be answering."""

@@ -80,6 +80,20 @@ def read_rows(data: bytes, hidden: int) -> list[Row]:
     return rows
 
 
+def split_work(data: bytes, hidden: int) -> list[bytes]:
+    """A work for each row. Whoever computes them finds what is malformed."""
+    if len(data) <= HEADER.size:
+        return [data]
+    _, _, floor, wants = HEADER.unpack_from(data)
+    works, start, picks_at = [], HEADER.size, row_bytes(hidden, 0)
+    while start < len(data):
+        count = int.from_bytes(data[start + picks_at - COUNT.size : start + picks_at], "little")
+        end = start + picks_at + count * PICK.size
+        works.append(HEADER.pack(1, count, floor, wants) + data[start:end])
+        start = end
+    return works
+
+
 def read_work(data: bytes, hidden: int) -> Work:
     if len(data) < HEADER.size:
         raise BadInput("the work's header is malformed")
