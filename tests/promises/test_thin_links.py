@@ -4,8 +4,10 @@ import pytest
 
 from shoal.engine.remote.lags import AVOIDED_ECHOES, ECHO_TICKS
 from shoal.engine.rules import TICK_S
-from shoal.wire.row_messages import ExpertOutput
+from shoal.wire.cluster_map import Cell
+from shoal.wire.row_messages import ExpertOutput, Verdict
 from tests.promises.rig import Rig
+from tests.promises.toys import LAYERS
 
 AVOIDED_S = AVOIDED_ECHOES[0] * ECHO_TICKS * TICK_S
 
@@ -82,3 +84,55 @@ def test_other_delays_move_nothing(rig, cause):
         assert not answers(rig, 0.75)[1]
         primary.answer_s *= cause != "pauses"
         assert not answers(rig, 2)[1]
+
+
+def delay(station, delay_s):
+    """All that it sends, or only its answers, comes so much later."""
+    deliver, station.delay_s, station.delays_all = station.deliver, delay_s, False
+
+    def later(message, peer):
+        is_late = station.delays_all or isinstance(message, ExpertOutput | Verdict)
+        station.rig.after(station.delay_s * is_late, deliver, message, peer)
+
+    station.deliver = later
+    return station
+
+
+@pytest.fixture
+def apart():
+    """The first layer is d0's, with d1 as its standby. The others are d2's."""
+    rig = Rig(3)
+    rig.cells = [Cell(layer, ("d2",) if layer else ("d0", "d1")) for layer in range(LAYERS)]
+    rig.tell_engine()
+    for station in rig.stations.values():
+        station.follow(rig.models)
+    rig.device(delay_s=0.01)
+    rig.warm_up()
+    return rig
+
+
+def test_a_starved_primary_keeps_most_work_from_a_standby_that_proves_slower(apart):
+    delay(apart.stations["d1"], 0.03)
+    apart.station.dispatcher.load.starvation.grade = 2
+    answers(apart, 2)
+    primary, standby, _ = answers(apart, 15)
+    assert primary > 5 * standby
+
+
+def test_a_starved_primary_that_is_slower_gets_no_work_back(apart):
+    delay(apart.station, 0.03).dispatcher.load.starvation.grade = 2
+    answers(apart, 2)
+    assert not answers(apart, 15)[0]
+
+
+def test_a_full_primary_that_is_far_behind_the_other_layers_is_relieved(apart):
+    delay(apart.station, 0.15).cpu_share = 1.0
+    answers(apart, 5)
+    primary, standby, _ = answers(apart, 15)
+    assert standby > 5 * primary
+
+
+def test_a_link_without_work_is_not_blamed_for_late_echoes(apart, caplog):
+    delay(apart.station, 0.1).delays_all = True
+    apart.run(5)
+    assert "is avoided" not in caplog.text

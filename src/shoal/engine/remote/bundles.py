@@ -96,6 +96,7 @@ class Bundles:
                     took_s, pass_.answered_at = now - bundle.sent_at, now
                     self.reply_bundles += 1
                     self.away_s += took_s
+                    peer.took_s[bundle.cell].append(took_s)
                     count = min(self._layer_bundles[bundle.layer] + 1, LEAST_SAMPLES)
                     self._layer_bundles[bundle.layer] = count
                     self.layer_s[bundle.layer] += (took_s - self.layer_s[bundle.layer]) / count
@@ -188,6 +189,7 @@ class Bundles:
     def _send(self, bundle: SentBundle, route: Route, may_run_ahead: bool, sent_at: float = 0.0) -> None:
         peer, bundle.cell = route
         bundle.peers += peer.alone
+        peer.idle_rounds = 0
         pass_, version = bundle.pass_, bundle.pass_.version.id
         is_urgent = pass_.is_reply or pass_.is_owed
         priority = (

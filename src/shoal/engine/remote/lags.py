@@ -6,7 +6,8 @@ An echo waits in the same queues as rows and their answers, and for no device.
 from math import inf
 
 ECHO_TICKS = 5
-LEAST_LAG_S = 0.02
+IDLE_ROUNDS = 20  # A link without work gets one echo in so many rounds, which shows its quickest.
+LEAST_LAG_S = 0.04
 LATE_ECHOES = 4  # In a row.
 FULL_BUSY = 0.65  # A dispatcher that is busier is itself the queue, and its standby would do no better.
 AVOIDED_ECHOES = 30, 480  # Only work shows whether it has mended, so each relapse costs a few seconds.

@@ -3,11 +3,14 @@
 import heapq
 import logging
 import random
+from collections import defaultdict
 from collections.abc import Callable
 from math import inf
+from statistics import median_low
 
-from shoal.engine.remote.lags import ECHO_TICKS, FULL_BUSY, LEAST_LAG_S, Lag
-from shoal.engine.rules import ENOUGH_STRENGTH, QUIET_TICKS, UNREPORTED_TICKS
+from shoal.engine.remote.lags import ECHO_TICKS, FULL_BUSY, IDLE_ROUNDS, LATE_ECHOES, LEAST_LAG_S, Lag
+from shoal.engine.remote.lateness import Lateness
+from shoal.engine.rules import ENOUGH_STRENGTH, QUIET_TICKS, TICK_S, UNREPORTED_TICKS
 from shoal.wire.cluster_map import Cell, cells_by_id, layer_of
 from shoal.wire.peers import Message
 from shoal.wire.row_messages import CellHealth, Echo, Health
@@ -15,6 +18,10 @@ from shoal.wire.row_messages import CellHealth, Echo, Health
 log = logging.getLogger(__name__)
 
 THIN_LINK = 4  # Worse than any starvation that leaves echoes prompt.
+FULL_CORE = 0.9
+# Replies' times overrule the dispatchers' handicaps once they differ so many times: for the primary, and
+# against it. Two dispatchers that share a cell's devices don't know each other's queues.
+RETURN_RATIO, LEAVE_RATIO = 1.2, 2.0
 
 
 class Peer:
@@ -28,6 +35,12 @@ class Peer:
         self.quiet_ticks = self.unreported_ticks = self.starvation = 0
         self.was_heard = False  # Since the last tick.
         self.busy: float | None = None  # As last reported: the busier it is, the more often it is quiet.
+        self.idle_rounds = 0  # Of echoes, since it was sent a bundle.
+        self.took_s = defaultdict[int, list[float]](list)  # By cell: replies' bundles, in this round.
+
+    @property
+    def is_hindered(self) -> bool:
+        return bool(self.starvation or self.lag.is_avoided or (self.busy or 0.0) >= FULL_CORE)
 
     @property
     def is_quiet(self) -> bool:
@@ -65,6 +78,7 @@ class Routes:
         self._by_layer: dict[int, list[int]] = {}  # The cells.
         self._primaries: set[str] = set()
         self._lags, self._ticks = dict[str, Lag](), 0
+        self._lateness = Lateness()
 
     def follow(self, cells: list[Cell]) -> None:
         self.cells, self._by_layer = cells_by_id(cells), {}
@@ -91,24 +105,37 @@ class Routes:
         for peer in quiet:
             self._take(peer, [])
         self._ticks += 1
-        if self._ticks % ECHO_TICKS == 0 and len(self.peers) > 1:
-            self._sound_links()
+        if self._ticks % ECHO_TICKS == 0:
+            if len(self.peers) > 1:
+                self._sound_links()
+            self._time_routes()
         return quiet
 
     def _sound_links(self) -> None:
-        """A queue that all links have is this engine's own."""
-        shared_s = min(peer.lag.queued_s for peer in self.peers.values())
+        """A queue that most links have is this engine's own, or the network's."""
+        shared_s = median_low(peer.lag.queued_s for peer in self.peers.values())
         for name, peer in self.peers.items():
-            was_avoided, peer.is_echo_due = peer.lag.is_avoided, True
+            was_avoided, has_work = peer.lag.is_avoided, peer.idle_rounds <= LATE_ECHOES
+            peer.is_echo_due |= has_work or peer.idle_rounds % IDLE_ROUNDS == 0
+            peer.idle_rounds += 1
             lag = peer.lag = self._lags.setdefault(name, peer.lag)
             row_s = max((cell.reply_s for cell in peer.cells.values()), default=0.0)
-            lag.review(2 * shared_s + max(row_s, LEAST_LAG_S) if (peer.busy or 0.0) < FULL_BUSY else inf)
-            if lag.is_avoided != was_avoided:
-                self.changed()
-                if lag.is_avoided:
-                    log.warning(
-                        "rows queue for %.2f s on the way to %s, so it is avoided", lag.queued_s, name
-                    )
+            may_be_thin = has_work and (peer.busy or 0.0) < FULL_BUSY
+            lag.review(2 * shared_s + max(row_s, LEAST_LAG_S) if may_be_thin else inf)
+            if lag.is_avoided and not was_avoided:
+                log.warning("rows queue for %.2f s on the way to %s, so it is avoided", lag.queued_s, name)
+
+    def _time_routes(self) -> None:
+        took_s, idle_s = {}, dict[int, float]()
+        for name, peer in self.peers.items():
+            for cell, health in peer.cells.items():
+                if health.strength:
+                    idle_s[cell] = min(health.reply_s, idle_s.get(cell, inf))
+            while peer.took_s:
+                cell, times_s = peer.took_s.popitem()
+                took_s[name, cell] = times_s
+        self._lateness.review(took_s, idle_s, ECHO_TICKS * TICK_S)
+        self.changed()
 
     def update(self, peer: Peer, health: Health, now: float) -> None:
         if peer.is_echo_due:
@@ -189,7 +216,12 @@ class Routes:
             return slowness + (name != names[0] and name in self._primaries)
 
         strong = [name for name, strength in strengths.items() if strength >= ENOUGH_STRENGTH * most]
-        return self.peers[min(strong, key=handicap)]
+        likeliest, *others = sorted(strong, key=handicap)
+        if others and self.peers[strong[0]].is_hindered:
+            ratio = RETURN_RATIO if others[0] == strong[0] else LEAVE_RATIO
+            if self._lateness.ratio((likeliest, cell), (others[0], cell)) > ratio:
+                return self.peers[others[0]]
+        return self.peers[likeliest]
 
     def _cells_of(self, layer: int) -> list[int]:
         return self._by_layer.get(layer, [])
