@@ -43,6 +43,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [The wire](wire.md)
 - [Where dispatchers sit, and how they choose](dispatchers.md)
 - [A layer's route follows its link](thin-links.md)
+- [Replies' times choose between a primary and its standby](routes-by-time.md)
 - [Convoys for busy layers](convoys.md)
 - [One dispatch policy for any fleet](dispatch-rules.md)
 - [Platoons: fewer packets without a barrier](platoons.md)

@@ -2,6 +2,8 @@
 
 **The problem.** One primary with a link of 10 Mbit/s [took nine tenths of all work away](bugs/a-thin-link-slowed-the-fleet.md), while its standby idled. Routes followed only silence and starved CPU, and reports still trickle through a thin link.
 
+At full size this rule [misfired, and was changed](routes-by-time.md).
+
 ## What to measure
 
 Only the last was built.
