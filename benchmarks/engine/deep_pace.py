@@ -33,6 +33,7 @@ ROW_S, SPLIT_ROW_S = 0.0027, 0.0008  # What a draft adds to a layer: in its toke
 REPLIES_SHARE = 0.3  # Of all rows.
 EMPTY_SHARE = 0.6  # Of a pass's time, as the ramp begins.
 PASS_SPREAD, ENGINE_SPREAD, CHECK_SPREAD = 0.04, 0.04, 0.33
+TROUBLE_AT_S, JAM_S = 8, 12  # In each window.
 SWELL, SWELL_S = 0.06, 47  # The whole fleet is slower and quicker in turn.
 
 
@@ -107,6 +108,7 @@ class Engine:
         is_split = timing.lead_rank < drafting.split_share
         layer_s = world.options.layer_ms / 1000 + (SPLIT_ROW_S * kept if is_split else ROW_S * drafts)
         decode_s = LAYERS * layer_s * world.slowness * self.slowness * reply.rng.gauss(1, PASS_SPREAD)
+        decode_s += world.wait_s(world.now + decode_s / 2)
         if world.now > 0:
             world.passes.append((decode_s, 1 + kept, 1 + drafts, 1 + is_split * drafts))
         world.at(world.now + decode_s, self._end_decode, reply, decode_s, 1 + kept)
@@ -154,6 +156,13 @@ class World:
             self.now, _, action, arguments = heapq.heappop(self._events)
             action(*arguments)
 
+    def wait_s(self, at_s):
+        """At the middle layer, for a pass that comes then."""
+        options, since_s = self.options, (at_s - TROUBLE_AT_S) % WINDOW_S
+        if at_s < 0:
+            return 0.0
+        return max(options.freeze_s - since_s, 0.0) + options.jam_s * (since_s < JAM_S)
+
     def _review(self):
         swell = 1 + SWELL * math.sin(2 * math.pi * self.now / SWELL_S + self.options.seed)
         self.slowness = swell * float(np.interp(self.now, (-RAMP_S, 0), (EMPTY_SHARE, 1)))
@@ -195,6 +204,8 @@ def read_options():
     parser.add_argument("--of-idle", type=float, default=2.25, help="a pass, over an idle fleet's")
     parser.add_argument("--check-s", type=float, default=0.85, help="the median, after a pass")
     parser.add_argument("--busy", type=float, default=0.6, help="the share of a core that dispatchers use")
+    parser.add_argument("--freeze-s", type=float, default=0, help="a layer stops so long, in each window")
+    parser.add_argument("--jam-s", type=float, default=0, help=f"or takes so long, for {JAM_S} s")
     parser.add_argument("--engines", type=int, default=20)
     parser.add_argument("--chats", type=int, default=75, help="at each")
     parser.add_argument("--seconds", type=float, default=120)

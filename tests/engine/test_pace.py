@@ -1,12 +1,15 @@
 """A slow engine says so, and hands its replies to quicker mirrors without losing any work."""
 
+import math
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from shoal.engine.plan.pace import Pace
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Load
-from tests.engine.fleet import Pair
+from tests.engine.fleet import TURN_S, Pair
 from tests.promises.toys import Reply, toy
 
 
@@ -107,3 +110,39 @@ def test_a_reply_moves_to_its_mirror_and_nothing_is_computed_again():
 def test_no_reply_moves_to_a_mirror_that_is_in_trouble_or_lacks_its_copy(trouble):
     pair, replies = slow_pair(**trouble)
     assert play(pair, replies, copying=bool(trouble)) == []
+
+
+def ahead_at_the_mirror(tokens):
+    """The mirror has a pace, and so many more tokens of the reply than its reader has."""
+    pair = Pair()
+    pair.successor.finish(pair.successor.start(Reply(max_tokens=40, seed=2)))
+    ahead = pair.start(Reply([7] * 70, max_tokens=200))
+    pair.run_to(ahead, 100)
+    chats = pair.successor.engine._chats
+    (copy,) = (each for each in chats.pages.by_key.values() if each.given == ahead.prompt)
+    picks = copy.token_buffer.picks[:-tokens]
+    reply = Reply(ahead.prompt, max_tokens=200)
+    reply.tokens, reply.digest = [pick.token for pick in picks], picks[-1].digest
+    return pair.successor, reply, chats._cadence
+
+
+def test_a_reply_that_moves_keeps_its_buffer():
+    mirror, reply, cadence = ahead_at_the_mirror(3)
+    pace_s = cadence.pace_s
+    mirror.finish(mirror.start(reply))
+    assert np.diff(reply.heard_at[:3]) == pytest.approx([pace_s] * 2, abs=0.25 * pace_s + TURN_S)
+
+
+def test_a_reader_that_is_far_behind_gets_all_but_a_buffer_at_once():
+    mirror, reply, _ = ahead_at_the_mirror(60)
+    assert 50 < len(mirror.start(reply).heard_at) < 60
+    mirror.finish(reply)
+
+
+def test_the_replies_with_the_most_tokens_in_hand_move_first():
+    pair, replies = slow_pair()
+    chats = pair.fleet.engine._chats
+    (stalled,) = (chat for chat in chats.interactive if chat.request.prompt == replies[2].prompt)
+    release_at = chats._cadence.release_at
+    chats._cadence.release_at = lambda chat, *rest: math.inf if chat is stalled else release_at(chat, *rest)
+    assert play(pair, replies) == [replies[2]]

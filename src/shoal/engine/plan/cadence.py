@@ -114,7 +114,8 @@ class Cadence:
         rules = self._rules
         for recent in self.lags, self.decodes, self.unpaced_gaps:
             recent.drop_before(now - MOST_SAMPLES / 4 * self.decode_s)
-        lags_s, decodes_s = self.lags.sorted(), np.sort(self.decodes.since(now - FRESH_S))
+        lags_s = self.lags.sorted()
+        decodes_s = np.sort(self.decodes.since(now - max(FRESH_S, 2 * self.decode_s)))
         self.decode_s = statistics.median(self.decodes.since(now - 2 * self.decode_s))
         # A fault's pause is no jitter.
         mean_s = float(decodes_s.clip(max=2 * quantile(decodes_s, 0.5)).mean())
@@ -163,6 +164,17 @@ class Cadence:
         if is_complete:
             return soonest
         return max(soonest, self._paced_at(chat))
+
+    def take_over(self, chat: Chat, now: float) -> None:
+        """Its reader lacks tokens that were checked elsewhere. The last of those are its buffer again."""
+        token_buffer, request = chat.token_buffer, chat.request
+        if not (request.reply and self.pace_s):
+            return
+        enough = math.ceil((self.decode_s + self._first_hold_s(self.mean_burst)) / self.pace_s)
+        held = min(token_buffer.checked - len(request.prompt) - len(request.reply), enough + 1)
+        if held > 0:
+            token_buffer.released = token_buffer.checked - held
+            token_buffer.sampled_at[token_buffer.released - token_buffer.prompt_tokens :] = [now] * held
 
     def rank_lead(self, chat: Chat, now: float) -> float:
         """The share of recent decodes that began with a shorter lead. It is below 1."""

@@ -74,8 +74,11 @@ class Chats:
             chat.tell()
             self._end(chat, now)
         else:
+            self._cadence.take_over(chat, now)
             self.admission.enter(chat, now)
             chat.tell()
+            if request.key in self.by_key:
+                self.output.release(chat, now)
 
     def stop(self, link: Link, stop: Stop, now: float) -> None:
         chat = self._stop_listening(Recipient(link, stop.stream), now)
@@ -132,7 +135,7 @@ class Chats:
         self.scheduler.review(gauge, busy, others, elapsed_s, now)
 
     def even_out(self, others: Mapping[Link, Load], elapsed_s: float, now: float) -> None:
-        """Those move that have just had a token, since a move costs the reader a whole pass."""
+        """Those move that have the most tokens in hand, since a move costs the reader a whole pass."""
         moves = self.pace.review(self._cadence.decode_s, self.admission.running, others.values(), elapsed_s)
         if not moves:
             return
@@ -144,7 +147,7 @@ class Chats:
         replies = [
             chat for chat in self.by_key.values() if chat.timing.released_at <= now and not chat.sampled_all
         ]
-        for chat in sorted(replies, key=lambda chat: -chat.timing.released_at):
+        for chat in sorted(replies, key=_urge_to_stay):
             if moves and self.mirrors.hand_over(chat.sequence, successors):
                 moves -= 1
                 self._fail(chat, "busy", now)
@@ -271,3 +274,7 @@ class Chats:
             self.pages.count_tail(chat.sequence, chat.sequence.settled)
         else:
             self.pages.forget(chat.sequence)
+
+
+def _urge_to_stay(chat: Chat) -> tuple[int, float]:
+    return chat.token_buffer.released - chat.token_buffer.checked, -chat.timing.released_at
