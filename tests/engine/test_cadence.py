@@ -126,8 +126,8 @@ def test_where_passes_are_long_a_young_reply_survives_a_failed_draft_before_any_
     released_at = release_at(cadence, 0.0, math.inf)
     for sampled_at in decode_s, 2 * decode_s:
         released_at = release_at(cadence, sampled_at, released_at)
-        assert released_at >= sampled_at + 0.8 - 0.1
-    assert cadence.pace_s < 0.75 * decode_s
+        assert released_at >= sampled_at + 0.8
+    assert cadence.pace_s < 0.8 * decode_s
 
 
 def test_the_pace_follows_long_passes_as_they_lengthen():

@@ -20,7 +20,7 @@ import numpy as np
 from shoal.engine.chat import Kind
 from shoal.engine.plan.crowd import Crowd
 from shoal.engine.remote.gauge import FleetUnits
-from shoal.engine.rules import FELT_S, PAUSE_DECODES, Rules
+from shoal.engine.rules import FELT_S, PAUSE_DECODES, REMEMBERED_S, Rules
 from shoal.wire.chat_messages import Load
 
 
@@ -108,7 +108,7 @@ class Budget:
         elapsed_s = max(elapsed_s, self._rules.prefill_budget_s)
         self._note_replies(usage, elapsed_s)
         self._note_owed_batch(others, elapsed_s)
-        self._note_replies_share(usage, others)
+        self._note_replies_share(usage, others, elapsed_s)
         # A slow layer makes every pass long, which is when drafts save most.
         self._allow_drafts(max(fleet.usual_load * self.replies_share, usage.busy), elapsed_s)
         if fleet.unit_s and fleet.tokens_per_s:
@@ -198,13 +198,13 @@ class Budget:
             allowance.tokens_per_s = max(tokens_per_s, floors_per_s[kind])
             allowance.most_flying_tokens = allowance.tokens_per_s * flight_s
 
-    def _note_replies_share(self, usage: Usage, others: Collection[Load]) -> None:
-        """A few rows of prompts can't be what fills a fleet."""
+    def _note_replies_share(self, usage: Usage, others: Collection[Load], elapsed_s: float) -> None:
+        """A few rows of prompts can't be what fills a fleet. Their load outlasts a lull between them."""
         passes_per_s = self.replies_per_s + sum(other.replies_per_s for other in others)
         spent_per_s = self.spent_per_s + sum(other.spent_per_s for other in others)
         least_per_s = self._rules.least_believed * self.fleet.tokens_per_s
         rows_per_s = max(passes_per_s * usage.rows_a_bundle + spent_per_s, least_per_s, 1)
-        self.replies_share = 1 - spent_per_s / rows_per_s
+        self.replies_share = min(1 - spent_per_s / rows_per_s, self.replies_share + elapsed_s / REMEMBERED_S)
 
     def _allow_drafts(self, load: float, elapsed_s: float) -> None:
         """They fade and never switch off at once, since every reader would then wait for a whole pass."""
