@@ -127,6 +127,7 @@ class Chat:
         self.status = Status.OUTSIDE
         self.turn = Turn()
         self.new_tokens = 0  # Those that had no KV when it joined its queue, or was let in.
+        self.is_quick = False  # Its prompt is so small that its rows go to devices as a reply's.
         self.cached_tokens = 0
         self.prefill_until = 0  # Passes before this position are the prompt's.
         self.feed_until = 0

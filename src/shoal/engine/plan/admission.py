@@ -411,7 +411,9 @@ class Admission:
             self.recomputed_tokens += chat.uncomputed_tokens - 1
         chat.say_started()
         self._passes.begin(chat, now)
-        self._queue(chat).recount(chat)
+        queue = self._queue(chat)
+        chat.is_quick = not is_batch and self._budget.may_be_quick(chat.new_tokens, queue.quick_tokens)
+        queue.recount(chat)
         return True
 
     def _is_last_line_kept(self, chat: Chat) -> bool:

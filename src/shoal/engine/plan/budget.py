@@ -98,6 +98,12 @@ class Budget:
         tokens = self._rules.short_prompt_tokens
         return min(tokens, self._rules.crowd_prompt_tokens) if self._crowd.is_here else tokens
 
+    def may_be_quick(self, tokens: int, flying_tokens: int) -> bool:
+        """Whether a prompt may go as a reply, beside so many tokens that do. It then takes half as long."""
+        rules = self._rules
+        has_room = flying_tokens <= rules.quick_of_replies * self._usage.replies
+        return tokens <= rules.quick_prompt_tokens and has_room and not self._crowd.is_here
+
     def on_free(self) -> None:
         """No prompt waits for it."""
         self._was_free = True

@@ -68,6 +68,11 @@ class WaitingQueue:
     def first_needs_memory(self) -> bool:
         return bool(self.waiting) and self.waiting[0].status is Status.NEEDS_MEMORY
 
+    @property
+    def quick_tokens(self) -> int:
+        """Of the prompts that go as replies, and are not yet read."""
+        return sum(chat.new_tokens for chat in {*self.flying, *self.unfed} if chat.is_quick)
+
     def next_dues(self, request: Start, tokens: int) -> tuple[float, float]:
         """On the queue's clock, and on its tenant's."""
         start = self._clock.free_at(request.in_queue_as)

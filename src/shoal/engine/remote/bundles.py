@@ -191,7 +191,7 @@ class Bundles:
         bundle.peers += peer.alone
         peer.idle_rounds = 0
         pass_, version = bundle.pass_, bundle.pass_.version.id
-        is_urgent = pass_.is_reply or pass_.is_owed
+        is_urgent = pass_.is_reply or pass_.is_owed or pass_.chat.is_quick
         priority = (
             REPLY if is_urgent else PROMPT
         )  # Also when it is sent again, since tokens wait for its check.
