@@ -3,6 +3,7 @@
     python -m benchmarks.engine.scheduler scenarios/drafted-tenth.toml --cpu 0.6
     python -m benchmarks.engine.scheduler scenarios/fifth.toml --batch 1000
     python -m benchmarks.engine.scheduler 7 --load 0.3 --bursts
+    python -m benchmarks.engine.scheduler scenarios/real-chat-drafted-short.toml --link-ms 2 --hop-ms 3
 
 A number is a seed of the family. The engine is one of as many as there are layers, and hears its own report
 as the others'. Its rows of every layer go to the one dispatcher, which thus has a layer's load. The trunk
@@ -22,10 +23,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.dispatch import one_layer_fleet
 from benchmarks.dispatch.one_layer import WARM_UP_S, Chats
 from benchmarks.dispatch.one_layer_fleet import gather_devices, inflict
 from benchmarks.engine.busy_world import BusyWorld
 from benchmarks.engine.chains import RIGHT, WRONG, ZEROS, idle_version
+from benchmarks.engine.starved_layers import StarvedLayers
 from shoal.dispatch.planning.policy import Policy
 from shoal.dispatch.rules import Rules as DispatchRules
 from shoal.engine.drafter import Guess
@@ -44,6 +47,7 @@ from shoal.wire.row_messages import ExpertOutput, Health, Rows
 from tests.engine.hosting import Link, step
 
 LINK_S = 0.0002  # Each way, between the engine and the dispatcher.
+LONG_PROMPT_TOKENS = 1000
 
 
 class Player:
@@ -54,6 +58,9 @@ class Player:
         self.zero, self.replies, self.gauges = WARM_UP_S + scenario.ramp_s, [], []
         self._layer, self._counts, self._streams, self._due_at = layer, {}, itertools.count(), np.inf
         self._busy = self._busy_s = 0.0
+        self.link_s, self.starved = LINK_S, None
+        self.work_tokens = []  # At each tick of the timed part.
+        self._arrivals = {}  # By bundle, when one that is held up reaches the dispatcher.
         self.engine = Engine(1 << 40, rules, self if scenario.drafts else None)
         self.engine.add_version(idle_version(self.layers))
         self.engine.follow({""}, [Cell(at, ("d",)) for at in range(self.layers)], self.layers, 0.0)
@@ -102,15 +109,21 @@ class Player:
         offer([Guess(RIGHT if random.random() < chance else WRONG, chance) for _ in range(most)])
 
     def _attach(self, name, world):
-        back = Link(lambda message: world.at(world.now + LINK_S, self._hear, take, message))
+        back = Link(lambda message: world.at(world.now + self.link_s, self._hear, take, message))
         take = self.engine.on_dispatcher(name, Link(partial(self._ask, world, back)))
 
     def _ask(self, world, back, message):
+        due_at = world.now + self.link_s
         if isinstance(message, Rows):
             self._counts[message.bundle] = count = len(message.rows)
+            if self.starved and (wait_s := self.starved.wait_s(message.cell, count, message.priority)):
+                self._arrivals[message.bundle] = due_at = due_at + wait_s
+                message = replace(message, sent_at=0.0)
             rows = b"".join(random.choices(self._layer.rows, k=count))
             message = replace(message, version=self._layer.version, cell=0, rows=rows)
-        world.at(world.now + LINK_S, world.tell, back, message)
+        else:
+            due_at = max(due_at, self._arrivals.get(getattr(message, "bundle", None), 0.0))
+        world.at(due_at, world.tell, back, message)
 
     def _hear(self, take, message):
         if isinstance(message, ExpertOutput):
@@ -118,6 +131,10 @@ class Player:
         elif isinstance(message, Health) and message.cells:
             cell = replace(message.cells[0], busy=self._busy)
             message = Health([replace(cell, cell=at) for at in range(self.layers)])
+            for each, rows in zip(
+                message.cells, self.starved.queued_rows if self.starved else (), strict=False
+            ):
+                each.backlog_s += float(rows) / cell.rows_per_s
             if self.world.now > self.zero:
                 drafts = self.engine.metrics()["drafts_a_pass"]
                 self.gauges.append((cell.fullness, cell.busy, 1000 * cell.queue_s, drafts))
@@ -138,8 +155,12 @@ class Player:
     def _tick(self):
         world = self.world
         self._busy, self._busy_s = (1 - TICK_S) * self._busy + world.busy_s - self._busy_s, world.busy_s
+        if self.starved:
+            self.starved.tick(world.now)
         self.engine.tick(world.now)
         load = self.engine.load()
+        if world.now > self.zero:
+            self.work_tokens.append(load.work_tokens)
         for other in self._others:
             self.engine.handle(other, load, world.now)
         self.step_at(world.now)
@@ -158,15 +179,19 @@ def figures(player):
     read = sum(tokens for tokens, times in chats if times[1:] > [0])
     batch = sum(n + len(times) - 1 for is_batch, n, times in player.replies if is_batch and times[1:])
     windows = [gaps[ends // WINDOW_S == at] for at in range(int(np.ceil(seconds / WINDOW_S)))]
+    long = [len(times) for tokens, times in chats if tokens >= LONG_PROMPT_TOKENS]
     found = {
         "tokens_per_s": replied * player.layers // seconds,
         "work_per_s": (replied + read) * player.layers // seconds,
+        "computed_per_s": (player.work_tokens[-1] - player.work_tokens[0]) * player.layers // seconds,
         "batch_per_s": batch * player.layers // seconds,
         "gap_p50_s": np.median(gaps[ends > 0]),
         "gap_p999_s": np.quantile(gaps[ends > 0], 0.999),
         "gap_p99_s": [np.quantile(window, 0.99) for window in windows if len(window)],
         "first_p50_p99_s": np.quantile(firsts[True] or [0], [0.5, 0.99]),
         "first_long_p99_s": np.quantile(firsts[False] or [0], 0.99),
+        "long_unbegun_of": [long.count(1), len(long)],
+        "refusals": player.engine.metrics()["refusals_total"],
         **dict(zip(("fullness", "busy", "queue_ms", "drafts"), np.mean(player.gauges, 0), strict=True)),
     }
     return {name: np.round(value, 3).tolist() for name, value in found.items()}
@@ -188,8 +213,9 @@ def set_up(scenario, rules, cpu):
     return world, devices, Player(world, scenario, layer, rules)
 
 
-def run(scenario, rules, cpu, batch):
+def run(scenario, rules, cpu, batch, link_s=LINK_S, starved=None):
     world, devices, player = set_up(scenario, rules, cpu)
+    player.link_s, player.starved = link_s, starved
     for kind in scenario.chats:
         for slot in range(0, kind.sessions, player.layers):
             at_s = scenario.ramp_s * (slot / kind.sessions - 1) if kind.start_s is None else kind.start_s
@@ -212,6 +238,10 @@ def main():
     parser.add_argument("--seconds", type=float, help="in place of the scenario's")
     parser.add_argument("--cpu", type=float, default=0.8, help="a dispatcher's costs, over those of 0.2.1")
     parser.add_argument("--batch", type=int, default=0, help="so many requests come as batch work")
+    parser.add_argument("--ramp", type=float, help="seconds, in place of the scenario's")
+    parser.add_argument("--link-ms", type=float, default=1000 * LINK_S, help="each way, to the dispatcher")
+    parser.add_argument("--hop-ms", type=float, help="what the way from a device adds, on average")
+    parser.add_argument("--starved", type=float, nargs=2, metavar=("ROWS_PER_S", "SPELL_S"), help="one layer")
     parser.add_argument("--rule", action="append", default=[], metavar="NAME=VALUE")
     options = parser.parse_args()
     scenario = read_scenario(options.scenario, options.load, options.bursts, options.seed)
@@ -219,7 +249,11 @@ def main():
         events = [event for event in scenario.events if event.at_s < options.seconds]
         scenario = replace(scenario, duration_s=options.seconds, events=events)
     rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
-    print(json.dumps(run(scenario, rules, options.cpu, options.batch)))
+    scenario = replace(scenario, ramp_s=options.ramp or scenario.ramp_s)
+    if options.hop_ms:
+        one_layer_fleet.LOOP_LATENESS_S = options.hop_ms / 1000
+    starved = options.starved and StarvedLayers(scenario.model.layers, *options.starved, scenario.seed)
+    print(json.dumps(run(scenario, rules, options.cpu, options.batch, options.link_ms / 1000, starved)))
 
 
 if __name__ == "__main__":
