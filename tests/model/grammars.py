@@ -3,7 +3,7 @@
 import numpy as np
 
 from shoal.model.toy_text import toy_words
-from shoal.text.constraints import Constraint, Shape, key_order
+from shoal.text.constraints import Constraint
 from shoal.text.dialect import TAGGED
 from shoal.text.facts import Facts, ValueRefused
 from shoal.text.grammar import Follower, Vocabulary
@@ -11,6 +11,7 @@ from shoal.text.markup import NO_MARKUP
 from shoal.text.options import Options
 from shoal.text.request import Resolved
 from shoal.text.sampler import Sampler
+from shoal.text.shapes import Shape, key_order
 from tests.promises.toys import reference, toy
 
 

@@ -5,11 +5,12 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from shoal.text.constraints import Constraint, Shape
+from shoal.text.constraints import Constraint
 from shoal.text.dialect import LISTED, TAGGED, XML
 from shoal.text.facts import ValueRefused
 from shoal.text.markup import Markup
 from shoal.text.options import Options
+from shoal.text.shapes import Shape
 from shoal.text.transcript import ChoiceAnswer
 from tests.model.grammars import allows, script
 from tests.model.test_facts import DOSE, TEXT, closed

@@ -11,6 +11,7 @@ from shoal.text.facts import ValueRefused
 from shoal.text.fields import RequestError
 from shoal.text.options import Options
 from shoal.text.sampler import Sampler
+from shoal.text.schema.rules import Rules
 from shoal.text.transcript import Transcript
 from shoal.text.unions import settled
 from tests.model.grammars import spelled
@@ -183,11 +184,9 @@ def test_the_bounds_of_numbers_may_show_the_choice(toy, name, strict):  # noqa: 
 
 def test_no_number_is_too_long_to_choose_by(toy):  # noqa: F811
     choices = [{"properties": {"op": {"const": n}, "v": kind}} for n, kind in enumerate([TEXT, INTEGER])]
-    arguments = settled(
-        f'{{"op": {"7" * 5000}, "v": "1"}}',
-        Model(toy, "keyed", [tool("f", {"anyOf": choices})]).resolved.markup.choices["f"],
-        KEYED.tags,
-    )
+    markup = Model(toy, "keyed", [tool("f", {"anyOf": choices})]).resolved.markup
+    written = f'{{"op": {"7" * 5000}, "v": "1"}}'
+    arguments = settled(written, markup.choices["f"], KEYED.tags, markup.schemas["f"], Rules())
     assert arguments == f'{{"op": {"7" * 5000}, "v": 1}}'
 
 

@@ -10,12 +10,13 @@ import pytest
 
 from shoal.api.request import parse_request
 from shoal.reference import Reference
-from shoal.text.constraints import Constraint, Shape
+from shoal.text.constraints import Constraint
 from shoal.text.dialect import BARE, FENCED, LISTED, TAGGED
 from shoal.text.facts import ValueRefused
 from shoal.text.markup import Markup
 from shoal.text.options import Options
 from shoal.text.request import Resolved, resolve
+from shoal.text.shapes import Shape
 from tests.model.grammars import generate, grammar_of, script, spelled
 from tests.promises.toys import reference, toy
 

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import pytest
 
 from shoal.text import facts, validity
-from shoal.text.constraints import Shape
 from shoal.text.dialect import TAGGED
+from shoal.text.shapes import Shape
 from tests.model.grammars import script, spelled
 from tests.model.test_words_and_calls import CALL, offering
 from tests.promises.toys import reference, toy

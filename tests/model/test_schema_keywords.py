@@ -11,9 +11,9 @@ import pytest
 from shoal.errors import BadInput
 from shoal.model.toy import make_toy
 from shoal.text.chat_types import Function
-from shoal.text.constraints import Shape
 from shoal.text.grammar import Vocabulary
-from shoal.text.parsing.schemas import Keywords
+from shoal.text.schema.schemas import Keywords
+from shoal.text.shapes import Shape
 from tests.model.grammars import allows, grammar_of
 
 STEPS = [1 / 512, 1 / 1024, 1 / 2048, 9.99, 1e-40, 3e-40, 3600, 0.00000989, 7e60, 101]

@@ -7,13 +7,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from shoal.text.constraints import Constraint, Shape
+from shoal.text.constraints import Constraint
 from shoal.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED
 from shoal.text.facts import ValueRefused
 from shoal.text.limits import Fields
 from shoal.text.markup import Markup, Splitter
 from shoal.text.options import Options
 from shoal.text.request import Resolved, with_preface
+from shoal.text.shapes import Shape
 from tests.model.grammars import generate, script, spelled, steer_with
 from tests.model.test_facts import (
     DOSE,

@@ -11,10 +11,10 @@ from shoal.text import limits
 from shoal.text.body import Defaults
 from shoal.text.fields import RequestError
 from shoal.text.limits import Fields, outline
-from shoal.text.parsing import schemas
 from shoal.text.parsing.kinds import parameter_types
-from shoal.text.parsing.rules import Rules
 from shoal.text.request import lowest_revision
+from shoal.text.schema import schemas
+from shoal.text.schema.rules import Rules
 from tests.model.grammars import allows, grammar_of
 from tests.model.test_facts import DOSE, INTEGER, TEXT, closed
 from tests.model.test_tools import HELLO, TURNS, prepare

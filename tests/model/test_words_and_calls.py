@@ -7,15 +7,16 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from shoal.text.constraints import Constraint, Shape
+from shoal.text.constraints import Constraint
 from shoal.text.dialect import BARE, FENCED, LISTED, NUMBERED, TAGGED, XML
 from shoal.text.facts import ValueRefused
 from shoal.text.markup import Markup, Splitter
 from shoal.text.options import Options
 from shoal.text.parsing.kinds import parameter_types
-from shoal.text.parsing.rules import Rules
 from shoal.text.request import with_preface
 from shoal.text.sampler import Sampler
+from shoal.text.schema.rules import Rules
+from shoal.text.shapes import Shape
 from shoal.text.thinking import ThinkingBudget
 from tests.model.grammars import generate, script, spelled
 from tests.model.test_facts import DOSE, closed, held_to

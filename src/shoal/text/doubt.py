@@ -8,8 +8,8 @@ from msgspec import UNSET
 from shoal.text.envelope import PIECE, Envelope
 from shoal.text.fields import Json
 from shoal.text.limits import Fields
-from shoal.text.parsing.rules import TooIntricate
-from shoal.text.parsing.schemas import Case
+from shoal.text.schema.rules import TooIntricate
+from shoal.text.schema.schemas import Case
 
 _OBJECT_IN_STRING = re.compile(r'"\{(?:\s|\\[nrt])*\\"')  # As OpenAI's API spells arguments.
 

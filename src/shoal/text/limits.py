@@ -13,9 +13,9 @@ from msgspec import UNSET
 from shoal.text.cursor import Path
 from shoal.text.exact_bounds import exact_json
 from shoal.text.fields import Json
-from shoal.text.parsing.rules import Rules, TooIntricate
-from shoal.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
-from shoal.text.parsing.strings import FORMATS
+from shoal.text.schema.rules import Rules, TooIntricate
+from shoal.text.schema.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
+from shoal.text.schema.strings import FORMATS
 
 _CHARACTERS_A_WORD = 14  # English has about 6, and a model overshoots.
 _SHORTEST_PROSE = 30  # Characters.

@@ -8,6 +8,8 @@ import msgspec
 
 from shoal.text.envelope import ARGUMENTS, CLOSING, PLAIN_MEMBER, Envelope
 from shoal.text.parameters import DSML, FUNCTION, OTHER_KEYS, TAGS, Kinds, ParameterReader
+from shoal.text.schema.rules import Rules
+from shoal.text.suiting import REPLY_STEPS
 from shoal.text.unions import Choice, settled
 
 THINK, END_THINK = "<think>", "</think>"
@@ -60,6 +62,7 @@ class Markup(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     may_draft_calls: bool = False  # In its thinking. Answers of before revision 2 were split without.
     parameters: dict[str, Kinds] = {}  # By tool, in a style with tags.
     choices: dict[str, list[Choice]] = {}  # Of the tools in which a key's type depends on the other keys.
+    schemas: dict[str, str] = {}  # Of those tools, as JSON, unless one is too long to go by.
     keeps_edges: bool = False  # The content's first indentation, and its last "<". Since revision 10.
     drops_cut_mark: bool = False  # The part of `END_THINK` that ends a cut reply. Since revision 5.
     has_preface: bool = False  # Words before a required call or the JSON answer. They count as thinking.
@@ -100,6 +103,7 @@ class Splitter:
         self._trims = markup.thinking == "begun" and not markup.is_mid_thought
         self._trims_lines = False  # Only whole lines of it.
         self._choices: list[Choice] = []  # Of the call that is under way.
+        self._schema, self._rules = "", Rules(REPLY_STEPS) if markup.choices else None
         self._unsettled = ""  # Its arguments so far, if it has some.
         self._depth, self._in_string, self._escaped = 0, False, False
         first = {
@@ -258,6 +262,7 @@ class Splitter:
             kinds = self._markup.parameters.get(name, {OTHER_KEYS: ("string",)})
             self._state, self.parameters = Splitter._parameters, ParameterReader(tags, kinds)
             self._choices = self._markup.choices.get(name, [])
+            self._schema = self._markup.schemas.get(name, "")
         self.calls += 1
         return TextPart("call", name)
 
@@ -268,9 +273,11 @@ class Splitter:
         assert self.parameters
         arguments, self._held = self.parameters.read(self._held)
         if self._choices:
+            assert self._rules
             arguments, self._unsettled = "", self._unsettled + arguments
             if self.parameters.state == "over":
-                arguments = settled(self._unsettled, self._choices, TAGS[self._markup.style])
+                tags = TAGS[self._markup.style]
+                arguments = settled(self._unsettled, self._choices, tags, self._schema, self._rules)
             elif self._is_over:
                 arguments = self._unsettled
             self._unsettled *= not arguments

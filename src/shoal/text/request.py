@@ -8,7 +8,7 @@ from shoal.errors import BadInput
 from shoal.model.format import Model
 from shoal.text import steps
 from shoal.text.body import REPLY_REVISION, Defaults, Extras, Request
-from shoal.text.constraints import Constraint, Shape, key_order
+from shoal.text.constraints import Constraint
 from shoal.text.continuing import thought_of
 from shoal.text.conversation import encode_conversation, last_formless_reply
 from shoal.text.dialect import NUMBERED, dialect_of
@@ -20,8 +20,9 @@ from shoal.text.markup import END_THINK, NO_MARKUP, THINK, Markup
 from shoal.text.options import PLAIN, Options
 from shoal.text.parameters import OTHER_KEYS, Tags
 from shoal.text.parsing.kinds import ANY, Types, parameter_types
-from shoal.text.parsing.rules import Rules, TooIntricate
 from shoal.text.probes import refusal_by_template
+from shoal.text.schema.rules import Rules, TooIntricate
+from shoal.text.shapes import Shape, key_order
 from shoal.text.stops import check_stops, is_plain_text, stop_tokens
 from shoal.text.switches import is_passed_as_sent, knows_effort, must_not_think, template_variables
 from shoal.text.template import variables_taken
@@ -287,6 +288,7 @@ def _markup(request: Request, prompt: list[int], text: Text) -> Markup:
     return Markup(
         parameters={name: each.kinds for name, each in typed.items()},
         choices={name: each.choices for name, each in typed.items() if each.choices},
+        schemas={name: each.schema for name, each in typed.items() if each.schema},
         keeps_edges=has_edges and not request.is_of_earlier_release,
         may_draft_calls=tools is not None and text.can_think,
         drops_cut_mark=text.can_think,

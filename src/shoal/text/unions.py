@@ -1,17 +1,22 @@
 """Arguments between tags, if their tool has several choices, which give one key different types.
 
 Any later key may show which choice is meant. So such a value is read as a string until its call is whole.
+So is one whose key takes only some numbers, and strings of a pattern or of listed digits.
 """
 
+import contextlib
 import json
 import re
+from collections import deque
 from collections.abc import Collection
 from decimal import Decimal
 
 import msgspec
 
 from shoal.text.parameters import OTHER_KEYS, PYTHONS_WORDS, Kinds, Tags
-from shoal.text.ranges import Range
+from shoal.text.schema.ranges import Range
+from shoal.text.schema.rules import Rules, TooIntricate
+from shoal.text.suiting import Suiting
 
 _decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 _decode = json.JSONDecoder(parse_int=Decimal).decode  # `int` limits the digits.
@@ -28,19 +33,41 @@ class Choice(msgspec.Struct, frozen=True, omit_defaults=True):
     ranges: dict[str, list[Range]] = {}  # For the keys whose numbers must lie in one of them.
 
 
-def settled(arguments: str, choices: list[Choice], tags: Tags) -> str:
-    """By the choice that they suit best. Of equals, by one that reads more of them as other than strings."""
+def settled(arguments: str, choices: list[Choice], tags: Tags, schema: str, rules: Rules) -> str:
+    """By a reading that the tool's `schema` takes, or else by the choice that they miss by least.
+
+    Of equals, by one that reads more of them as other than strings.
+    """
     try:
         members = {key: bytes(value).decode() for key, value in _decode_members(arguments).items()}
     except (msgspec.DecodeError, RecursionError):
         return arguments  # Its last check refuses it.
     readings = [(_read(members, choice, tags), choice) for choice in choices]
-    best, _ = min(
-        readings, key=lambda each: (_misses(*each), [*map(_kind, each[0].values())].count("string"))
-    )
-    if best == members:
-        return arguments
-    return "{" + ", ".join(f"{json.dumps(key, ensure_ascii=False)}: {best[key]}" for key in best) + "}"
+    readings.sort(key=lambda each: (_misses(*each), [*map(_kind, each[0].values())].count("string")))
+    best = readings[0][0]
+    if schema and any(each != members for each, _ in readings) and not _HUGE_EXPONENT.match(arguments):
+        with contextlib.suppress(TooIntricate, RecursionError):
+            best = _first_valid([each for each, _ in readings], members, Suiting(schema, rules)) or best
+    return arguments if best == members else _joined(best)
+
+
+def _first_valid(
+    readings: list[dict[str, str]], strings: dict[str, str], suiting: Suiting
+) -> dict[str, str] | None:
+    """A value that its key does not take gets a second try as a string, after all these readings."""
+    untried, tried = deque(readings), set()
+    while untried:
+        if (values := tuple((reading := untried.popleft()).values())) in tried:
+            continue
+        tried.add(values)
+        if (keys := suiting.missed_keys(_joined(reading))) is None:
+            return reading
+        untried += [reading | {key: strings[key]} for key in keys]
+    return None
+
+
+def _joined(members: dict[str, str]) -> str:
+    return "{" + ", ".join(f"{json.dumps(key, ensure_ascii=False)}: {members[key]}" for key in members) + "}"
 
 
 def _read(members: dict[str, str], choice: Choice, tags: Tags) -> dict[str, str]:

@@ -15,15 +15,14 @@ from typing import Any, NamedTuple
 
 from llguidance import LLMatcher
 
-from shoal.text.constraints import Shape
 from shoal.text.cursor import Path
 from shoal.text.limits import MOST_STEPS, Fields
-from shoal.text.parsing.multiples import common_step, is_enforced, is_long
-from shoal.text.parsing.rules import MAX_STEPS, Rules, TooIntricate, Unsupported
-from shoal.text.parsing.schemas import Case, Keywords, Kind, Schema, kind_of, kinds
-from shoal.text.parsing.strings import FORMATS, Strings
-from shoal.text.parsing.values import range_of
-from shoal.text.ranges import Range
+from shoal.text.schema.multiples import common_step, is_enforced, is_long
+from shoal.text.schema.ranges import Range, range_of
+from shoal.text.schema.rules import MAX_STEPS, Rules, TooIntricate, Unsupported
+from shoal.text.schema.schemas import Case, Keywords, Kind, Schema, kind_of, kinds
+from shoal.text.schema.strings import FORMATS, Strings
+from shoal.text.shapes import Shape
 
 _STEP = re.compile(r'"(?:multipleOf|divisibleBy)":([0-9][-+.0-9eE]*)')
 _STEPS_A_CHARACTER = 20  # So the work keeps in step with the tokens that were paid for.
@@ -31,7 +30,7 @@ _STEPS_A_PATTERN, _STEPS_A_MATCH = 100, 20
 _CONSTANTS_A_STEP, _DIGITS_A_STEP = 100, 300
 
 
-class _Miss(NamedTuple):
+class Miss(NamedTuple):
     path: Path
     limits: str = ""  # If those of the schema don't say what is wrong.
 
@@ -56,19 +55,22 @@ class Validity(Fields):
         """If it `is_unsettled`, the grammar has taken some of its values for any string."""
         self._rules = Rules(min(MOST_STEPS + _STEPS_A_CHARACTER * len(text), MAX_STEPS))
         self._is_needed = has_long_steps or is_unsettled
+        try:
+            value = self._decode(text)
+            miss = self._miss(value, [self.root], [], is_unsettled) if self._is_strict else None
+        except json.JSONDecodeError:
+            miss = Miss([], "valid JSON")
+        except (TooIntricate, RecursionError):
+            is_in_doubt = self._is_strict and (self._is_needed or self._has_repeat)
+            miss = Miss([], "simple enough to check") if is_in_doubt else None
+        if miss:
+            raise self.refusal(*miss)
+
+    def _decode(self, text: str) -> Any:
         reader = json.JSONDecoder(
             parse_int=self._number, parse_float=self._number, object_pairs_hook=self._members
         )
-        try:
-            value, _ = reader.raw_decode(text.lstrip())
-            miss = self._miss(value, [self.root], [], False) if self._is_strict else None
-        except json.JSONDecodeError:
-            miss = _Miss([], "valid JSON")
-        except (TooIntricate, RecursionError):
-            is_in_doubt = self._is_strict and (self._is_needed or self._has_repeat)
-            miss = _Miss([], "simple enough to check") if is_in_doubt else None
-        if miss:
-            raise self.refusal(*miss)
+        return reader.raw_decode(text.lstrip())[0]
 
     def _number(self, text: str) -> Decimal:
         number = Decimal(text)
@@ -79,7 +81,7 @@ class Validity(Fields):
         self._has_repeat |= self._refuses_repeats and len(dict(members)) < len(members)
         return tuple(members)
 
-    def _miss(self, value: Any, schemas: Sequence[Schema], path: Path, is_choice: bool) -> _Miss | None:
+    def _miss(self, value: Any, schemas: Sequence[Schema], path: Path, is_choice: bool) -> Miss | None:
         """Of several choices that all fail, it gives the miss that lies deepest."""
         key = tuple(map(id, schemas))
         if key not in self._known:
@@ -90,22 +92,22 @@ class Validity(Fields):
             if not (miss := self._miss_of_case(value, case, path, is_choice or len(cases) > 1)):
                 return None
             misses.append(miss)
-        return max(misses, key=lambda miss: len(miss.path), default=_Miss(path))
+        return max(misses, key=lambda miss: len(miss.path), default=Miss(path))
 
-    def _miss_of_case(self, value: Any, case: Case, path: Path, is_choice: bool) -> _Miss | None:
+    def _miss_of_case(self, value: Any, case: Case, path: Path, is_choice: bool) -> Miss | None:
         if _kind(value) not in kinds(case) or not all(self._meets(value, part, is_choice) for part in case):
-            return _Miss(path)
+            return Miss(path)
         seen: set[str | int] = set()
         members = value if isinstance(value, tuple) else enumerate(value) if isinstance(value, list) else ()
         for step, member in members:
             self._rules.spend(len(case))
             if step in seen and self._refuses_repeats:
-                return _Miss([*path, step], "given only once")
+                return Miss([*path, step], "given only once")
             seen.add(step)
             if isinstance(step, str) and self._miss(
                 step, [part.propertyNames for part in case], path, is_choice
             ):
-                return _Miss(path)
+                return Miss(path)
             inner = [schema for part in case for schema in self._within(part, step)]
             if miss := self._miss(member, inner, [*path, step], is_choice):
                 return miss

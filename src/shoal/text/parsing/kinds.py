@@ -9,10 +9,12 @@ import msgspec
 
 from shoal.text.fields import Json
 from shoal.text.parameters import OTHER_KEYS, PADDED, UNSETTLED, Kinds
-from shoal.text.parsing.rules import Rules, TooIntricate
-from shoal.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
-from shoal.text.parsing.values import MAX_KEYS, range_of
-from shoal.text.ranges import Range
+from shoal.text.parsing.values import MAX_KEYS
+from shoal.text.schema.ranges import Range, range_of
+from shoal.text.schema.rules import Rules, TooIntricate
+from shoal.text.schema.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
+from shoal.text.schema.type_names import respelled
+from shoal.text.suiting import MOST_CHARACTERS
 from shoal.text.unions import Choice
 
 OWN_STEPS = 2000  # For each tool. Those that need more share one budget.
@@ -20,14 +22,14 @@ ANY = tuple(kinds([]))
 
 _KEYS_A_STEP = _CHARACTERS_A_STEP = 8
 _CHOICES = "anyOf", "oneOf"
-_OTHER_NAMES = {"str": "string", "int": "integer", "float": "number", "bool": "boolean"}
-_OTHER_NAMES |= {"list": "array", "dict": "object", "none": "null", "optional": "null"}
-_BETWEEN_NAMES = re.compile(r"[,|]| or |(?<=optional)\[", re.IGNORECASE)
+_NUMBERS = "integer", "number"
+_DIGITS = re.compile("-?[0-9]")
 
 
 class Types(NamedTuple):
     kinds: Kinds
     choices: list[Choice]  # Empty unless some key is `UNSETTLED`.
+    schema: str = ""  # Likewise, as JSON. Empty too if it is too long to go by.
 
 
 def parameter_types(schema: Json, shared: Rules, is_strict: bool = True, may_wait: bool = True) -> Types:
@@ -43,7 +45,8 @@ def parameter_types(schema: Json, shared: Rules, is_strict: bool = True, may_wai
         types = keys.types(is_strict, may_wait)
     for choice in types.choices:  # Each reply keeps them.
         shared.spend(len(msgspec.json.encode(choice)) // _CHARACTERS_A_STEP)
-    return types
+    text = msgspec.json.encode(schema).decode() if types.choices else ""
+    return types._replace(schema=text) if len(text) <= MOST_CHARACTERS else types
 
 
 class _Keys(Document):
@@ -67,7 +70,8 @@ class _Keys(Document):
             listing = [case for case, own in zip(cases, listed, strict=True) if key in own]
             allowed = [self._kinds(case, key) for case in listing or cases]
             met = {kind for each in allowed for kind in each}
-            if may_wait and listing and any("string" in each and met != set(each) for each in allowed):
+            differs = any("string" in each and met != set(each) for each in allowed)
+            if may_wait and listing and (differs or self._bounds_decide(listing, key, met)):
                 found[key] = "string", UNSETTLED
                 open_keys.append(key)
             elif met and not is_strict and "string" not in met:
@@ -76,6 +80,13 @@ class _Keys(Document):
                 found[key] = tuple(kind for kind in ANY if kind in met) or ANY
         pairs = zip(cases, listed, strict=True) if open_keys else []
         return Types(found, [self._choice(case, [*own, OTHER_KEYS], open_keys) for case, own in pairs])
+
+    def _bounds_decide(self, cases: list[Case], key: str, met: set[str]) -> bool:
+        """Whether some digits may be no number that the key takes, and yet a string."""
+        if "string" not in met or met.isdisjoint(_NUMBERS):
+            return False
+        values = [each for case in cases for each in self._values(case, key)]
+        return any(map(_may_ask_for_digits, values)) and not any(map(_takes_any_number, values))
 
     def _choice(self, case: Case, keys: list[str], open_keys: list[str]) -> Choice:
         values = {key: self._values(case, key) for key in keys}
@@ -107,15 +118,7 @@ class _Keys(Document):
         return self.cases([each.properties.get(key, rest) for each, rest in zip(case, others, strict=True)])
 
     def _parse(self, schema: Schema) -> Keywords:
-        """Some clients spell a type as Gemini or Python does."""
-        given = schema.get("type") if isinstance(schema, dict) else None
-        written = _BETWEEN_NAMES.split(given.partition(", default")[0]) if isinstance(given, str) else given
-        if isinstance(written, list):
-            names = [str(each).strip().removesuffix("]").lower() for each in written]
-            usual = [_OTHER_NAMES.get(name, name) for name in names]
-            if usual != given and usual != [given] and names != ["optional"]:
-                schema = schema | {"type": usual}
-        return super()._parse(schema)
+        return super()._parse(respelled(schema))
 
     def _keywords(self, schema: Schema) -> Keywords:
         keywords = super()._keywords(schema)
@@ -128,6 +131,18 @@ class _Keys(Document):
     def _says_no_type(self, choice: Schema) -> bool:
         keywords = super()._keywords(choice)
         return keywords == Keywords(required=keywords.required)
+
+
+def _may_ask_for_digits(case: Case) -> bool:
+    """Beside free text, a number out of bounds is likelier the model's mistake than a string."""
+    if (listed := constants(case)) is None:
+        return "string" in kinds(case) and any(each.pattern for each in case)
+    return any(isinstance(each, str) and _DIGITS.match(each) for each in listed.values())
+
+
+def _takes_any_number(case: Case) -> bool:
+    is_limited = any(each.multipleOf or each.enum is not None for each in case)
+    return "integer" in kinds(case) and not is_limited and range_of(case) == Range(None, None)
 
 
 def _kinds_met(case: Case) -> Sequence[str]:

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from functools import reduce
 from typing import NamedTuple
 
-from shoal.text.constraints import TRACKED_KEYS
-from shoal.text.parsing.rules import Rules, Unsupported
+from shoal.text.schema.rules import Rules, Unsupported
+from shoal.text.shapes import TRACKED_KEYS
 
 
 class Members(NamedTuple):

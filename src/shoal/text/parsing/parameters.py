@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from shoal.text.parameters import OTHER_KEYS, PADDED, UNSETTLED, Kinds, Tags
 from shoal.text.parsing.objects import Punctuation
-from shoal.text.parsing.rules import Rules, Unsupported, exactly
-from shoal.text.parsing.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
-from shoal.text.parsing.strings import Strings
 from shoal.text.parsing.values import Values, counts
+from shoal.text.schema.rules import Rules, Unsupported, exactly
+from shoal.text.schema.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
+from shoal.text.schema.strings import Strings
 
 
 class Parameters(Values):

@@ -26,7 +26,7 @@ from shoal.text.body import REPLY_REVISION
 from shoal.text.constraints import Constraint
 from shoal.text.parsing.messages import IDLE_S, LENGTH, OUT_OF_BOUNDS, Ask, Mask, Tokens, framed
 from shoal.text.parsing.reply import Matchers, compile_reply
-from shoal.text.parsing.rules import Unsupported
+from shoal.text.schema.rules import Unsupported
 
 # Times are the processor's, so a busy or frozen machine fails no reply.
 COMPILE_S = 4.0

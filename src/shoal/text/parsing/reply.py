@@ -10,15 +10,16 @@ from typing import NamedTuple
 from llguidance import LLMatcher, LLTokenizer
 from msgspec.structs import replace
 
-from shoal.text.constraints import Constraint, Shape
+from shoal.text.constraints import Constraint
 from shoal.text.envelope import STRAY_KEY
 from shoal.text.markup import END_THINK, NO_CALL, NO_CALLS, NO_NAME, THINK, XML_TAG
 from shoal.text.parameters import Tags
 from shoal.text.parsing.parameters import Parameters
-from shoal.text.parsing.rules import LIMITS, Rules, TooIntricate, Unsupported, exactly
-from shoal.text.parsing.schemas import Document
-from shoal.text.parsing.strings import Strings
 from shoal.text.parsing.values import LOOSE_PUNCTUATION, PUNCTUATION, Values
+from shoal.text.schema.rules import LIMITS, Rules, TooIntricate, Unsupported, exactly
+from shoal.text.schema.schemas import Document
+from shoal.text.schema.strings import Strings
+from shoal.text.shapes import Shape
 
 _UNSPACED = re.compile(r'<[^>]+>|"[^"]*"|`+\w*|[\w.:/-]+|\S')  # A mark, a string, a fence or a name.
 _FENCE = r"/```(json|JSON)? ?\r?\n/"

@@ -3,29 +3,24 @@
 import itertools
 import json
 from collections.abc import Iterator, Sequence
-from decimal import Decimal
 from fractions import Fraction
 from typing import Any
 
 import regex
 from msgspec import UNSET
 
-from shoal.text.parsing.multiples import common_step, multiples, step_in_grammar
-from shoal.text.parsing.numbers import UNSIZED, number
 from shoal.text.parsing.objects import Members, ObjectRule, Punctuation
-from shoal.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
-from shoal.text.parsing.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
-from shoal.text.parsing.strings import Strings
-from shoal.text.ranges import Bound, Range
+from shoal.text.schema.multiples import common_step, multiples, step_in_grammar
+from shoal.text.schema.numbers import UNSIZED, number
+from shoal.text.schema.ranges import range_of
+from shoal.text.schema.rules import NO_TEXT, Rules, Unsupported, repeated
+from shoal.text.schema.schemas import Case, Document, Keywords, Kind, Schema, constants, kind_of, kinds
+from shoal.text.schema.strings import Strings
 
 MAX_DEPTH = 100  # Of values in values. A recursive schema counts each of its parts once.
 MAX_KEYS = 2500  # That one object lists. A mask takes quadratic time.
 MAX_KEY_PATTERNS = 3  # With more, a key may match only one.
 _LONGEST = 2**20  # No context holds more tokens.
-_INTEGER_FORMATS = {  # OpenAPI's.
-    **{f"int{n}": Keywords(minimum=-(2 ** (n - 1)), maximum=2 ** (n - 1) - 1) for n in (8, 16, 32, 64)},
-    **{f"uint{n}": Keywords(minimum=0, maximum=2**n - 1) for n in (8, 16, 32, 64)},
-}
 
 PUNCTUATION = {
     "OPEN_OBJECT": '"{" SPACE',
@@ -230,13 +225,6 @@ class Values:
         return self._rules.either(usable) if len(usable) > 1 else next(iter(usable), None)
 
 
-def range_of(case: Case, is_integer: bool = False) -> Range:
-    case = case + [_INTEGER_FORMATS[each.format] for each in case if each.format in _INTEGER_FORMATS]
-    lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
-    highs = [bound for each in case for bound in _bounds(each.maximum, each.exclusiveMaximum)]
-    return Range.within(lows, highs, is_integer)
-
-
 def _for_key(case: Case, name: str | None, matched: Sequence[str]) -> list[Schema]:
     schemas = []
     for each in case:
@@ -249,10 +237,3 @@ def _for_key(case: Case, name: str | None, matched: Sequence[str]) -> list[Schem
 def counts(limits: list[tuple[int, int | None]]) -> tuple[int, int | None]:
     most = min((most for _, most in limits if most is not None and most < _LONGEST), default=None)
     return max((least for least, _ in limits), default=0), most
-
-
-def _bounds(included: float | None, excluded: float) -> Iterator[Bound]:
-    if included is not None:
-        yield Bound(Decimal(repr(included)), excluded is not True)
-    if not isinstance(excluded, bool):
-        yield Bound(Decimal(repr(excluded)), False)

@@ -1,8 +1,16 @@
 """The numbers between two bounds."""
 
 import math
+from collections.abc import Iterator
 from decimal import Decimal
 from typing import NamedTuple
+
+from shoal.text.schema.schemas import Case, Keywords
+
+_INTEGER_FORMATS = {  # OpenAPI's.
+    **{f"int{n}": Keywords(minimum=-(2 ** (n - 1)), maximum=2 ** (n - 1) - 1) for n in (8, 16, 32, 64)},
+    **{f"uint{n}": Keywords(minimum=0, maximum=2**n - 1) for n in (8, 16, 32, 64)},
+}
 
 
 class Bound(NamedTuple):
@@ -39,6 +47,20 @@ class Range(NamedTuple):
         if low is None or high is None:
             return False
         return low.value > high.value if low.is_included and high.is_included else low.value >= high.value
+
+
+def range_of(case: Case, is_integer: bool = False) -> Range:
+    case = case + [_INTEGER_FORMATS[each.format] for each in case if each.format in _INTEGER_FORMATS]
+    lows = [bound for each in case for bound in _bounds(each.minimum, each.exclusiveMinimum)]
+    highs = [bound for each in case for bound in _bounds(each.maximum, each.exclusiveMaximum)]
+    return Range.within(lows, highs, is_integer)
+
+
+def _bounds(included: float | None, excluded: float) -> Iterator[Bound]:
+    if included is not None:
+        yield Bound(Decimal(repr(included)), excluded is not True)
+    if not isinstance(excluded, bool):
+        yield Bound(Decimal(repr(excluded)), False)
 
 
 def _next_integer(low: Bound) -> Bound:

@@ -12,7 +12,7 @@ from msgspec import UNSET, Meta
 
 from shoal.text.exact_bounds import Exact, exact_bounds, without_notes
 from shoal.text.fields import Json
-from shoal.text.parsing.rules import Rules, Unsupported
+from shoal.text.schema.rules import Rules, Unsupported
 
 Schema = Any  # As the client sent it.
 Kind = Literal["null", "boolean", "integer", "number", "string", "array", "object"]
@@ -219,7 +219,7 @@ class Document:
             self._forgo("'nullable' can't be enforced at the root")
         valid |= {name: without_notes(valid[name]) for name in ("const", "enum") if name in valid}
         keywords = msgspec.convert(valid, Keywords)
-        if exact := exact_bounds(schema):
+        if exact := {name: value for name, value in exact_bounds(schema).items() if name in valid}:
             given: Json = msgspec.structs.asdict(keywords) | {"enum": valid.get("enum")}
             return Keywords(**given | exact)
         return keywords

@@ -4,16 +4,12 @@ llguidance's own strings allow one spelling, and so turn a model that begins ano
 """
 
 import functools
-import re
 import sys
 from collections.abc import Iterator
 
-import regex
-
-from shoal.text.parsing.anchors import END, START, Part, Parts
-from shoal.text.parsing.rules import NO_TEXT, Rules, Unsupported, repeated
-
-MAX_GROUP_DEPTH = 50
+from shoal.text.schema.anchors import END, START, Part, Parts
+from shoal.text.schema.patterns import last_told_apart, read_pattern, runs_of
+from shoal.text.schema.rules import NO_TEXT, Rules, Unsupported, repeated
 
 Spans = tuple[tuple[int, int], ...]  # Of code points, each with both its ends.
 
@@ -24,18 +20,6 @@ _AS_THEMSELVES: Spans = ((0x20, 0x21), (0x23, 0x5B), (0x5D, 0xD7FF), (0xE000, sy
 _BREAKS_AND_TAB: Spans = ((0x09, 0x0A), (0x0D, 0x0D))
 _IN_ONE_ESCAPE: Spans = ((0, 0xD7FF), (0xE000, 0xFFFF))
 _SHORT_ESCAPES = dict(zip('"\\/\b\f\n\r\t', ['"', r"\\", r"\/", *"bfnrt"], strict=True))
-
-_TIMES = {"*": "{0,}", "+": "{1,}", "?": "{0,1}"}
-_FLAGS = re.compile(r"(?:\(\?[isu]+\))*")
-_SYNTAX = re.compile(
-    r"""(?P<open>\((?:\?:|\?P?<\w+>|(?!\?)))
-    | (?P<close>\)) | (?P<bar>\|) | (?P<start>\^|\\A) | (?P<end>\$|\\[zZ])
-    | (?P<times>[*+?]|\{\d{1,6}(?:,\d{0,6})?\})\??
-    | (?P<unsupported>\(\?.?|\\[bBGKRXgk1-9]|\{\d+(?:,\d*)?\})
-    | (?P<one>\[\^?\]?(?:\[:\w+:\]|\\.|[^\]\\])*\]
-        | \\[pPN]\{[^}]*\} | \\U.{8} | \\u.{4} | \\x.. | \\[pP]. | \\. | .)""",
-    re.VERBOSE | re.DOTALL,
-)
 
 _DATE = (
     r"\d{4}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)"
@@ -110,64 +94,25 @@ class Strings:
 
     def _matching(self, pattern: str) -> str:
         self._rules.spend(len(pattern) // 2)
-        flags, previous = "".join(_FLAGS.findall(pattern)[:1]), None
-        groups: list[list[list[Part]]] = [[[]]]  # Those that are open, as their branches' terms.
-        for piece in _SYNTAX.finditer(pattern, len(flags)):
-            kind, terms = piece.lastgroup, groups[-1][-1]
-            if kind == "one":
-                terms.append(Part.of(self._characters(self._spans(flags, piece[kind]))))
-            elif kind in ("start", "end"):
-                terms.append(START if kind == "start" else END)
-            elif kind == "times" and previous in ("one", "close"):
-                terms[-1] = self._parts.times(terms[-1], *_counts(piece[kind]))
-            elif kind == "bar":
-                groups[-1].append([])
-            elif kind == "open" and len(groups) < MAX_GROUP_DEPTH:
-                groups.append([[]])
-            elif kind == "close" and len(groups) > 1:
-                group = self._group(groups.pop())
-                groups[-1][-1].append(group)
-            else:
-                raise Unsupported(f"a pattern has '{piece[0]}' where it can't be enforced")
-            previous = kind
-        if len(groups) > 1:
-            raise Unsupported("a pattern has an unclosed group")
-        found = self._parts.found(self._group(groups[0]), f"{self._characters(_ALL)}*")
-        return self._whole(found) if found else self._rules.terminal(NO_TEXT)
 
-    def _group(self, branches: list[list[Part]]) -> Part:
-        return self._parts.choice(list(map(self._parts.row, branches)))
+        def one(flags: str, atom: str) -> Part:
+            return Part.of(self._characters(self._spans(flags, atom)))
+
+        whole = read_pattern(pattern, one, (START, END), self._parts)
+        found = self._parts.found(whole, f"{self._characters(_ALL)}*")
+        return self._whole(found) if found else self._rules.terminal(NO_TEXT)
 
     def _spans_of(self, flags: str, atom: str) -> Spans:
         """Tries the characters, but only as far as the atom could tell them apart."""
         if len(atom) == 1 and atom not in ".[\\" and "i" not in flags:
             return ((ord(atom), ord(atom)),)
-        names_property = bool(re.search(r"\\[pP]", atom))
-        if names_property or max(atom) >= "\uffff" or re.search(r"\\(u[fF]{4}|[UN])", atom):
-            last = sys.maxunicode
-        else:
-            last = 0x80 if atom.isascii() and not re.search(r"\\[sSux0-7]", atom) else 0xFFFF
+        last = last_told_apart(atom)
         self._rules.spend(last // 500)
-        # As in JavaScript, digits and word characters are ASCII's.
-        is_ascii = last == 0x80 or (re.search(r"\\[dDwW]", atom) and not names_property)
-        try:
-            runs = regex.finditer(
-                f"{flags.replace('u', 'V0')}{'(?a)' * bool(is_ascii)}{atom}+", _code_points(last)
-            )
-        except (regex.error, ValueError) as error:
-            raise Unsupported(f"a pattern has '{atom[:40]}', which is invalid: {error}") from None
+        runs = runs_of(flags, atom).finditer(_code_points(last))
         spans = tuple((run.start(), sys.maxunicode if run.end() > last else run.end() - 1) for run in runs)
         if not any(_spellings(spans)):
             raise Unsupported(f"a pattern has '{atom[:40]}', which is no character")
         return spans
-
-
-def _counts(times: str) -> tuple[int, int | None]:
-    least, comma, rest = _TIMES.get(times, times)[1:-1].partition(",")
-    most = int(rest) if rest else None if comma else int(least)
-    if most is not None and most < int(least):
-        raise Unsupported(f"a pattern has '{times}', which is invalid")
-    return int(least), most
 
 
 @functools.cache

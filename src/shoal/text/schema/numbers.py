@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from decimal import Decimal
 
-from shoal.text.parsing.rules import Rules, Unsupported
-from shoal.text.ranges import Bound, Range
+from shoal.text.schema.ranges import Bound, Range
+from shoal.text.schema.rules import Rules, Unsupported
 
 MAX_DIGITS = 40
 MAX_RUN = 30  # Of zeros in a fraction under bounds, and of decimals before an exponent that has to come.

@@ -6,9 +6,9 @@ from collections.abc import Iterable
 from decimal import Decimal
 from fractions import Fraction
 
-from shoal.text.parsing.numbers import MAX_DIGITS, signed
-from shoal.text.parsing.rules import Rules, Unsupported
-from shoal.text.ranges import Bound, Range
+from shoal.text.schema.numbers import MAX_DIGITS, signed
+from shoal.text.schema.ranges import Bound, Range
+from shoal.text.schema.rules import Rules, Unsupported
 
 WHOLE_DIGITS = 20  # Beyond those of the bounds.
 _MOST_REMAINDERS = 100  # Each costs a terminal for each place.

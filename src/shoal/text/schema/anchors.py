@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from functools import reduce
 from typing import NamedTuple
 
-from shoal.text.parsing.rules import Rules, repeated
+from shoal.text.schema.rules import Rules, repeated
 
 Place = tuple[bool, bool]  # Whether it is known to start where the string does, and to end where that does.
 

@@ -1,0 +1,56 @@
+"""Whether one reading of a call suits its tool, strict or not. A front asks this on its event loop."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from shoal.text.cursor import Path
+from shoal.text.schema.rules import Rules, TooIntricate
+from shoal.text.schema.schemas import Case, Keywords, Schema
+from shoal.text.schema.searching import is_found
+from shoal.text.schema.type_names import respelled
+from shoal.text.shapes import Shape
+from shoal.text.validity import Miss, Validity
+
+REPLY_STEPS = 25_000  # For all of a reply's calls. They are counted, so every process ends alike.
+MOST_CHARACTERS = 250_000  # Of a schema.
+_CHARACTERS_A_STEP, _KEYS_A_STEP = 100, 2
+_DEEPEST = 30  # Far from Python's limit, which the caller's own depth would move.
+
+
+class Suiting(Validity):
+    """For one call. It raises `TooIntricate` once its reply's `rules` are spent."""
+
+    def __init__(self, schema: str, rules: Rules) -> None:
+        rules.spend(len(schema) // _CHARACTERS_A_STEP)
+        super().__init__(Shape(msgspec.json.decode(schema), True), "", False)
+        self._rules, self._is_strict = rules, False  # It passes over keywords that no grammar takes.
+        self._cases: list[Case] | None = None
+
+    def missed_keys(self, arguments: str) -> list[str] | None:
+        """The first at which each choice fails. None if one takes them all."""
+        self._rules.spend(len(arguments) // _CHARACTERS_A_STEP)
+        value, keys = self._decode(arguments), list[str]()
+        self._cases = self._cases or self.cases([self.root])
+        self._rules.spend(len(value) // _KEYS_A_STEP)
+        for case in self._cases:
+            self._rules.spend(1 + len(case))
+            if not (miss := self._miss_of_case(value, case, [], True)):
+                return None
+            keys += map(str, miss.path[:1])
+        return list(dict.fromkeys(keys))
+
+    def _miss(self, value: Any, schemas: Sequence[Schema], path: Path, is_choice: bool) -> Miss | None:
+        if len(path) > _DEEPEST:
+            raise TooIntricate
+        return super()._miss(value, schemas, path, is_choice)
+
+    def _matches(self, pattern: str, text: str) -> bool | None:
+        return is_found(pattern, text, self._rules)
+
+    def _parse(self, schema: Schema) -> Keywords:
+        if isinstance(schema, dict):
+            listed = schema.get("enum") if "const" in schema else None
+            self._rules.spend(len(schema) + (len(listed) if isinstance(listed, list) else 0))
+        return super()._parse(respelled(schema))

@@ -1,0 +1,133 @@
+"""Between tags, a value has the type that its tool's schema takes, whichever keyword shows that."""
+
+import contextlib
+import json
+import random
+import re
+from unittest.mock import Mock
+
+import pytest
+
+from shoal.text.limits import MOST_STEPS
+from shoal.text.schema.rules import Rules, TooIntricate
+from shoal.text.schema.searching import is_found
+from shoal.text.schema.strings import FORMATS
+from tests.model.test_every_tag import INTEGER, TEXT, WITH_TAGS, Model, choice, tool
+from tests.model.test_tagged_calls import split
+from tests.model.test_tools import toy  # noqa: F401
+
+ZIP, SMALL = TEXT | {"pattern": "^[0-9]{5}$"}, INTEGER | {"maximum": 100}
+
+
+def by_id(of_text, of_number):
+    return {"anyOf": [choice("a", id=of_text, v=TEXT), choice("a", id=of_number, v=INTEGER)]}
+
+
+def either(*values):
+    return {"anyOf": [choice("a", v=each) for each in values]}
+
+
+def own(value):
+    return choice("a", v=value, w=value)
+
+
+CASES = {
+    "step": (either(TEXT, INTEGER | {"multipleOf": 1000}), {"v": "90210"}, {"v": 90000}),
+    "items": (either(TEXT, {"type": "array", "items": TEXT}), {"v": "[1]"}, {"v": ["1"]}),
+    "pattern": (
+        by_id(TEXT | {"pattern": r"^u\d+$"}, TEXT | {"pattern": "^n"}),
+        {"id": "u1", "v": "7"},
+        {"id": "n1", "v": 7},
+    ),
+    "length": (
+        by_id(TEXT | {"minLength": 3}, TEXT | {"maxLength": 2}),
+        {"id": "abc", "v": "7"},
+        {"id": "ab", "v": 7},
+    ),
+    "format": (
+        by_id(TEXT | {"format": "date"}, TEXT | {"format": "uri"}),
+        {"id": "2024-02-29", "v": "7"},
+        {"id": "https://example.org/a/b?c=d", "v": 7},
+    ),
+    "one key's choices": (own({"anyOf": [ZIP, SMALL]}), {"v": "90210", "w": 7}, {"v": "90210", "w": "10001"}),
+    "one key's types": (
+        own(ZIP | SMALL | {"type": ["string", "integer"]}),
+        {"v": 7, "w": "90210"},
+        {"v": 100, "w": -3},
+    ),
+    "one key's constants": (own({"enum": ["1", 2]}), {"v": "1", "w": 2}),
+}
+
+
+@pytest.mark.parametrize("name", WITH_TAGS)
+@pytest.mark.parametrize("strict", [False, True])
+@pytest.mark.parametrize("case", CASES)
+def test_a_string_stays_one_if_no_choice_takes_it_as_a_number(toy, name, strict, case):  # noqa: F811
+    schema, *valid = CASES[case]
+    model = Model(toy, name, [tool("f", schema, strict)])
+    for arguments in valid:
+        calls = [("f", {"op": "a"} | arguments)]
+        assert json.dumps(model.reply(model.calls(calls))) == json.dumps(["", "", calls])
+
+
+@pytest.mark.parametrize("case", ["one key's choices", "one key's types"])
+def test_a_strict_tool_still_refuses_what_suits_no_type(toy, case):  # noqa: F811
+    model = Model(toy, "keyed", [tool("f", CASES[case][0], True)])
+    for wrong in 101, "abc":
+        assert model.reply(model.calls([("f", {"op": "a", "v": wrong, "w": 7})])) is None
+
+
+ODD = [{}, {"note": 1}, {"not": {}}, {"minimum": "1"}, {"$ref": "#/none"}, {"format": "?", "pattern": "["}]
+ODD += [{"pattern": r"\p{inf}"}, {"enum": 1, "x-exact-enum": "1"}]
+
+
+@pytest.mark.parametrize("odd", ODD)
+def test_a_tool_that_is_not_strict_may_have_pythons_types_and_any_keywords(toy, odd):  # noqa: F811
+    schema = either({"type": "str"} | odd, {"type": "int", "multipleOf": 1000} | odd)
+    model = Model(toy, "keyed", [tool("f", schema)])
+    calls = [("f", {"op": "a", "v": "90210"})]
+    assert model.reply(model.calls(calls))[2] == calls
+
+
+@pytest.mark.parametrize("value", [{"type": ["string", "number"]}, {"anyOf": [{"const": "auto"}, SMALL]}])
+def test_a_key_whose_text_shows_its_type_is_still_streamed(toy, value):  # noqa: F811
+    assert not Model(toy, "keyed", [tool("f", own(value))]).resolved.markup.choices
+
+
+@pytest.mark.parametrize("pattern", ["^(a+)+$", "^(a|aa)*b", "((a?){999}){999}c", "(?=a)", "(", "a" * 9000])
+def test_a_hostile_pattern_takes_only_its_steps(toy, pattern):  # noqa: F811
+    """A search that backtracks would never end on the first three."""
+    text = "a" * 200 + "!"
+    with contextlib.suppress(TooIntricate):
+        assert not is_found(pattern, text, Rules(MOST_STEPS))
+    model = Model(toy, "keyed", [tool("f", by_id(TEXT | {"pattern": pattern}, TEXT))])
+    calls = [("f", {"op": "a", "id": text, "v": 7})]
+    assert model.reply(model.calls(calls))[2] == calls
+
+
+def test_all_calls_of_a_reply_share_one_budget(toy, monkeypatch):  # noqa: F811
+    model = Model(toy, "keyed", [tool("f", by_id(TEXT | {"pattern": "^(a|aa)*b"}, TEXT))])
+    monkeypatch.setattr("shoal.text.markup.REPLY_STEPS", 1000)
+    monkeypatch.setattr("shoal.text.suiting.is_found", searches := Mock(wraps=is_found))
+    calls = [("f", {"op": "a", "id": "a" * 50, "v": 7})] * 50
+    assert split(model.resolved.markup, [model.calls(calls)])[2] == calls
+    assert 0 < searches.call_count < 10
+
+
+def test_a_search_finds_what_pythons_does():
+    chance = random.Random(1)
+
+    def pattern(depth):
+        terms = []
+        for _ in range(chance.randrange(4)):
+            term = chance.choice(["a", "b", "[^a]", ".", r"\d", "^", "$", *["group"] * 3 * bool(depth)])
+            if term == "group":
+                term = f"({pattern(depth - 1)}|{pattern(depth - 1)})"
+            times = chance.choice(["", "", "*", "+", "?", "{2}", "{1,3}", "{2,}"])
+            terms.append(term + times * (term not in "^$"))
+        return "".join(terms)
+
+    for each in (pattern(2) for _ in range(1500)):
+        for text in ("".join(chance.choices("aab1é", k=length)) for length in range(6)):
+            assert is_found(each, text, Rules()) == bool(re.search(each, text)), (each, text)
+    assert is_found(f"^({FORMATS['uuid']})$", "123e4567-E89b-12d3-a456-426614174000", Rules(MOST_STEPS))
