@@ -20,7 +20,8 @@ from shoal.worker.line import Line
 CALL = struct.Struct("<BBHI16sQII12x")  # Kind, flags, leases, id, and the ticket as an `Interval`.
 RESULT = struct.Struct("<BxxxII")  # Kind, id, size of the sums.
 CLAIM = struct.Struct("<BxHI16sQII12xII")  # Kind, slices, id, the ticket, sizes of work and sums.
-CALL_KIND, RESULT_KIND, CLAIM_KIND = 1, 2, 3
+EARLY_SUM = struct.Struct("<BxxxI")  # Kind, id.
+CALL_KIND, RESULT_KIND, CLAIM_KIND, EARLY_SUM_KIND = 1, 2, 3, 5
 HEDGE_FLAG, COMPACT_FLAG = 1, 2
 NONCE_BYTES, COMPACT_MAGIC = 32, b"\xff"
 
@@ -42,6 +43,7 @@ class Tap:
         self.lease_s = 0.0
         self.intervals: dict[int, Interval] = {}  # Of the calls that have no fate yet.
         self.nonces: dict[int, bytes] = {}  # Of those whose proofs may be compact.
+        self._early_sums: dict[int, list[bytes]] = {}  # By call, until its result is sent.
         self._withheld, self._link = withheld, link
         self._free_at = 0.0
         self._leases: dict[int, str] = {}
@@ -54,9 +56,16 @@ class Tap:
         self._sender = asyncio.create_task(self._send_when_due())
 
     def send(self, frame: bytes) -> None:
-        proof_bytes = (
-            len(frame) - RESULT.size - RESULT.unpack_from(frame)[2] if frame[0] == RESULT_KIND else 0
-        )
+        """Early sums wait for their result and join it, so that `forward` can lie in any row."""
+        proof_bytes = 0
+        if frame[0] == EARLY_SUM_KIND:
+            self._early_sums.setdefault(EARLY_SUM.unpack_from(frame)[1], []).append(frame[EARLY_SUM.size :])
+            return
+        if frame[0] == RESULT_KIND:
+            _, call, sums_bytes = RESULT.unpack_from(frame)
+            proof_bytes = len(frame) - RESULT.size - sums_bytes
+            early = b"".join(self._early_sums.get(call, []))
+            frame = RESULT.pack(RESULT_KIND, call, len(early) + sums_bytes) + early + frame[RESULT.size :]
         start = max(self._free_at, asyncio.get_running_loop().time())
         self._free_at = start + proof_bytes * self._link.proof_s_per_byte
         self._unsent.put_nowait((self._free_at + self._link.delay_s, frame))
@@ -105,6 +114,11 @@ class Tap:
             _, call, sums_bytes = RESULT.unpack_from(frame)
             is_compact = frame.startswith(COMPACT_MAGIC, RESULT.size + sums_bytes)
             note(records.Answered(now_ms(), self.number, call, trick, is_compact))
+            rest = frame[RESULT.size :]
+            for size_bytes in map(len, self._early_sums.pop(call, [])):
+                self._socket.send(EARLY_SUM.pack(EARLY_SUM_KIND, call) + rest[:size_bytes])
+                rest, sums_bytes = rest[size_bytes:], sums_bytes - size_bytes
+            frame = RESULT.pack(RESULT_KIND, call, sums_bytes) + rest
         elif frame[0] == CLAIM_KIND:
             claim = CLAIM.unpack_from(frame)[2]
             note(records.Claimed(now_ms(), self.number, claim, claimed_interval(frame), trick))
