@@ -157,18 +157,20 @@ class Budget:
         load = max(self.fleet.load, slowdown / rules.full_slowdown)
         self._crowd.review(usage.chats, usage.replies, slowdown, elapsed_s)
         self._is_beside_replies = bool(slowdowns)
-        long_ceiling, sharers = rules.long_ceilings[-1], 1 + holding
+        long_ceiling, long_growth, sharers = rules.long_ceilings[-1], 1.0, 1 + holding
         if self._is_beside_replies:
             long_ceiling = float(np.interp(self.held_s, rules.long_waits_s, rules.long_ceilings))
+            long_growth = rules.felt_layers / self.fleet.layers
             if self._held_reviews < 2:  # The others have had no time to say whether they want their shares.
                 sharers = self.engines
+        long_spare = min(long_ceiling - load, 1 - self._crowd.load, 1.0)
         batch_spare = rules.long_ceilings[-1] - load
         if usage.chats or any(other.chats for other in others):
             batch_spare = rules.batch_ceiling - max(load, usage.busy)
             batch_spare = min(batch_spare, rules.batch_growth * batch_spare)
         return {
             Kind.SHORT: (rules.short_ceiling - load) / sharers,
-            Kind.LONG: min(long_ceiling - load, 1 - self._crowd.load, 1.0) / sharers,
+            Kind.LONG: min(long_spare, long_growth * max(long_spare, 0.0)) / sharers,
             Kind.BATCH: batch_spare / self.engines,
         }
 

@@ -15,7 +15,9 @@ class FleetUnits(NamedTuple):
     unit_s: float = 0.0  # A typical device's round trip with one proof.
     row_s: float = 0.0  # What the devices would take for a reply's row if nothing queued.
     tokens_per_s: float = 0.0  # What the weakest layer can compute, for all engines together.
-    backlog_s: float = 0.0  # The work that waits at the layer that is furthest behind.
+    backlog_s: float = (
+        0.0  # The work that waits at a layer. One that is far behind counts for more than the rest.
+    )
     fullness: float = 0.0  # The share of the devices' time that is booked.
     busy: float = 0.0  # The share of a core that a dispatcher uses.
     queue_s: float = 0.0  # How long a frame waits for a dispatcher, or on its way there.
@@ -62,7 +64,7 @@ class FleetUnits(NamedTuple):
             unit_s=fmean(max(cell.unit_s, cell.reply_s) for cell in cells),
             row_s=fmean(cell.reply_s for cell in cells),
             tokens_per_s=min(sum(cell.rows_per_s for cell in layer) for layer in covered),
-            backlog_s=max(cell.backlog_s for cell in cells),
+            backlog_s=math.sqrt(fmean(cell.backlog_s**2 for cell in cells)),
             fullness=fmean(cell.fullness for cell in cells),
             busy=fmean(cell.busy for cell in cells),
             queue_s=fmean(cell.queue_s for cell in cells),
