@@ -77,6 +77,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Scheduling by lead, and protecting readers from a crowd](scheduling-by-lead.md)
 - [A pace from what tokens needed, and what the slowest gaps are made of](needed-pace.md)
 - [Why real chats' p99 gap grew after 0.3.1](real-chats-gap.md)
+- [The pace and the drafts at 60 layers](pace-at-depth.md)
 - [A paged cache, and attention over long contexts](paged-cache.md)
 - [System prompts that all accounts share](shared-prompts.md)
 - [Finding a prompt's cache](prefix-routing.md)

@@ -296,6 +296,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A nearly idle fleet refused prompts, since their round trips counted as load](round-trips-counted-as-load.md)
 - [One client's short deadlines got other clients refused](short-deadlines-got-others-refused.md)
 - [The pace took new replies for poor drafters](the-pace-took-new-replies-for-poor-drafters.md)
+- [One slow layer stopped all drafts](one-slow-layer-stopped-all-drafts.md)
+- [A move emptied the release buffer](a-move-emptied-the-release-buffer.md)
 
 ## Dispatchers
 

@@ -116,8 +116,8 @@ def drafting_cadence(decode_s, lag_s=0.8):
     return cadence
 
 
-@pytest.mark.parametrize(("decode_s", "extra_s"), [(1.0, 1.0), (2.0, 1.0), (4.0, 2.0), (30.0, 2.5)])
-def test_drafts_add_only_a_second_or_half_a_long_pass_to_a_first_tokens_hold(decode_s, extra_s):
+@pytest.mark.parametrize(("decode_s", "extra_s"), [(0.2, 0.3), (2.0, 1.5), (3.5, 2.5), (30.0, 3.5)])
+def test_drafts_add_less_than_a_long_pass_to_a_first_tokens_hold(decode_s, extra_s):
     assert release_at(drafting_cadence(decode_s), 7.0, math.inf) == pytest.approx(7.0 + 0.8 + extra_s)
 
 

@@ -101,11 +101,11 @@ class Rules:
     needs_memory_s: float = 30.0  # over so long.
     mild_stretch: float = 0.15  # A slower pace would itself be the p99 gap,
     most_late_share: float = 0.009  # so it is taken only to keep the late ones under this share.
-    burst_stretch: float = 0.7  # With drafts it is at least this, if first tokens are not held,
+    burst_stretch: float = 0.75  # With drafts it is at least this, if first tokens are not held,
     slack_decodes: float = 1.5  # and e times less for each so many decodes that they are.
     own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
     first_decodes_s: tuple[float, ...] = 0.0, 2 / 3, 2.0, 5.0  # If drafts' bursts are so far apart,
-    first_bursts_s: tuple[float, ...] = 0.0, 1.0, 1.0, 2.5  # a first token is held so much longer,
+    first_bursts_s: tuple[float, ...] = 0.0, 1.0, 1.5, 3.5  # a first token is held so much longer,
     burst_decodes: float = 6.0  # and later ones by at most so many decodes,
     longest_decode_s: float = 3.0  # of at most this length.
     ending_haste: float = 32.0  # A reply that is all checked leaves at so many times its usual pace.
