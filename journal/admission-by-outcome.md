@@ -89,12 +89,28 @@ With real processes and deadlines of 15 s, `overload_wastes_all_work` finishes 1
 | `real-chat-drafted-small.toml`, 60 s | 0.4.0 | 12,920 | 0.048 s | 1.50 s, 1.84 s | 18.1 s |
 | | With the last | 13,046 | 0.047 s | 1.49 s, 1.82 s | 18.7 s |
 
-With real processes, one coordinator ran an eighth of `real-chat-small.toml` for 50 s. No run refused anything. Other work on the machine moved the rate fourfold, so these settle nothing about speed.
+With real processes on crowded cores, one pair of runs had fallen from 1,554 to 1,231 of work a second. **That loss of a fifth was not real, but one of 4% is.**
+`real-chat-small.toml` ran alternately on a quiet machine of 32 cores, with a ramp of 15 s and 25 timed seconds, without its outage. Both releases had the same bench. Each cell is 0.4.0; `b11a650b`.
 
-| Runs | Work a second in 0.4.0 | Now |
+| Seed | Work a second | Reply tokens | p99 gap, ms | First token at p99, s: short | Long |
+| --- | --- | --- | --- | --- | --- |
+| 88101 | 14,899; 14,189 | 3,228; 3,318 | 87; 81 | 2.05; 1.76 | 7.8; 9.0 |
+| 88102 | 14,181; 13,387 | 3,618; 3,642 | 77; 75 | 1.89; 1.72 | 8.8; 9.9 |
+| 88103 | 14,072; 13,744 | 3,434; 3,425 | 80; 78 | 1.79; 1.69 | 9.9; 11.1 |
+
+Nothing was refused, and no link was avoided. Long prompts wait about a second longer, and the gap is 2 to 7% shorter for it. We did not find which rule does that, and left it, since the gap comes first.
+
+### With passes of seconds
+
+We suspected the rules that count in seconds. `real-chat-drafted-short.toml` ran in virtual time for 60 s without its outage, on seeds 1 to 4. Links took 3 ms each way and results 6 ms more, so a pass took 2.5 s.
+
+| | 0.4.0 | `b11a650b` |
 | --- | --- | --- |
-| Early, on very crowded cores | 400 and 585 | |
-| Five minutes apart, with the emulator about 5 ms late in both | 1,554 | 1,231 |
-| At the same time, on the same cores | 582 | 618 |
+| Reply tokens a second | 3,090 to 3,195 | 2,950 to 3,130 |
+| Work a second. One engine has only about ten long prompts, so this is coarse | 15,400 to 23,300 | 15,200 to 22,500 |
+| p99 gap of the worse window, s | 1.42 to 1.73 | 1.52 to 1.59 |
+| Passes that `unchecked_s` held back | | 0 of 8,705 |
+| Prompts' passes that `trunk_backlog_s` held back. The trunk is free here | | 0 of 4,831 |
+| Refusals | 0 | 0 |
 
-The second pair's loss of a fifth is untraced, and needs a quiet machine. If it is real, try `trunk_backlog_s` and `unchecked_s` first.
+Two runs at full size refused nothing either, with p99 gaps of up to 7.6 s. **The rule that did bite there was the one for [thin links](routes-by-time.md).**

@@ -318,6 +318,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A carrier that hung at its start took every device](a-carrier-hung-at-its-start.md)
 - [The move to carriers dropped every holder](a-move-dropped-every-holder.md)
 - [One thin link slowed the whole fleet](a-thin-link-slowed-the-fleet.md)
+- [Sound links were avoided at full size](sound-links-were-avoided.md)
 - [An unbriefed child left a traceback](an-unbriefed-child-left-a-traceback.md)
 - [Bad requests filled the log](bad-requests-filled-the-log.md)
 - [Cycles kept what had ended](cycles-kept-ended-connections.md)
