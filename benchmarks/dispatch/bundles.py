@@ -131,7 +131,7 @@ def read_options(arguments=None):
 def play(options):
     rules = Rules(**{name: json.loads(value) for name, value in (rule.split("=") for rule in options.rule)})
     scenario = read_scenario(options.scenario, seed=options.seed)
-    return run(scenario, rules.when_crowded(float(options.crowded)), options)
+    return run(scenario, rules.under_load(float(options.crowded), 0.0), options)
 
 
 if __name__ == "__main__":

@@ -53,7 +53,7 @@ class Layer:
         for first in range(head, head + rows, bundle_rows):
             _kernels.load(tables.bound, pool.bound, first, bundle_rows * self._row, NOW, "job", True)
         calls, _ = kernel(tables.bound, pool.bound, head + np.arange(rows), rows, argument, NOW)
-        picks = {}
+        picks, self.calls = {}, len(calls)
         for place, items in calls:
             picks.setdefault(pool.ranking.seats.item(place), []).extend(np.frombuffer(items, ITEM)["picks"])
         return picks
@@ -137,6 +137,19 @@ def test_on_a_crowded_network_lone_rows_share_a_call_but_two_bundles_dont(bundle
     layer = Layer(holder({0}, 0.02), holder({0}, 0.0201), slices=1)
     layer.pool.arrange(NOW, queueing_delay=1.0)
     assert [len(its) for its in layer.cover(4, bundle_rows=bundle_rows).values()] == [4 // calls] * calls
+
+
+@pytest.mark.parametrize(("next_door", "calls"), [(False, 2), (True, 1)])
+def test_two_bundles_at_one_holder_have_a_call_each_unless_it_is_next_door(next_door, calls):
+    layer = Layer(holder({0}, 0.02, next_door=next_door), slices=1)
+    assert layer.cover(4, bundle_rows=2) == {0: [1] * 4} and layer.calls == calls
+
+
+@pytest.mark.parametrize(("strain", "bundle_rows", "calls"), [(0, 4, 2), (1, 4, 1), (1, 1, 2)])
+def test_a_full_core_makes_a_bundle_but_no_lone_row_wait_longer_for_one_call(strain, bundle_rows, calls):
+    layer = Layer(*[holder({0}, trip_s, sum_s=0.0015) for trip_s in (0.01, 0.0101)], slices=1)
+    layer.pool.arrange(NOW, overload=strain)
+    assert len(layer.cover(4, bundle_rows=bundle_rows)) == calls
 
 
 @pytest.mark.parametrize(("row_by_row", "calls"), [(False, 2), (True, 1)])

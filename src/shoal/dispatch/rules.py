@@ -55,12 +55,19 @@ class Rules:
     deadline_stretch: float = 1.3
     queue_weight: float = 2.0  # A wait counts so many times more, for the delay that it passes on to others.
     call_cost_rows: float = 0.2  # It waits this share of an idle row's time longer, to share a call.
+    # The same for a bundle of several rows, whose calls are its own. Each of its rows adds a call's cost.
+    bundle_stretch: float = 1.3
+    bundle_queue_weight: float = 2.0  # Divided by its rows, since it waits only for the slowest.
+    bundle_call_cost_rows: float = 0.2
+    # While the network is crowded or the core is filling, it mostly makes do with one call.
+    thrifty_bundle_stretch: float = 1.6
+    thrifty_bundle_call_cost_rows: float = 0.4
 
     # The network is crowded once frames queue for this share of an idle row's time, and wholly at twice that.
     queueing_delay_rows: float = 0.05
     queueing_delay_gain: float = 0.1
     clock_drift: float = 2e-4  # Seconds a second, between two machines.
-    # Then the three rules above move to these, so that rows share calls, and answers wait for their batches.
+    # Then a lone row's three rules move to these, so that rows share calls, and answers wait for batches.
     crowded_stretch: float = 1.6
     crowded_queue_weight: float = 0.5
     crowded_call_cost_rows: float = 2.0
@@ -159,15 +166,19 @@ class Rules:
     proofs_timeout_s: float = 20.0
     call_timeout_s: float = 60.0
 
-    def when_crowded(self, share: float) -> "Rules":
-        def towards(calm: float, crowded: float) -> float:
-            return calm + share * (crowded - calm)
+    def under_load(self, sharing: float, strain: float) -> "Rules":
+        def towards(calm: float, loaded: float, share: float) -> float:
+            return calm + share * (loaded - calm)
 
-        if not share:
+        if not (thrift := max(sharing, strain)):
             return self
         return replace(
             self,
-            deadline_stretch=towards(self.deadline_stretch, self.crowded_stretch),
-            queue_weight=towards(self.queue_weight, self.crowded_queue_weight),
-            call_cost_rows=towards(self.call_cost_rows, self.crowded_call_cost_rows),
+            deadline_stretch=towards(self.deadline_stretch, self.crowded_stretch, sharing),
+            queue_weight=towards(self.queue_weight, self.crowded_queue_weight, sharing),
+            call_cost_rows=towards(self.call_cost_rows, self.crowded_call_cost_rows, sharing),
+            bundle_stretch=towards(self.bundle_stretch, self.thrifty_bundle_stretch, thrift),
+            bundle_call_cost_rows=towards(
+                self.bundle_call_cost_rows, self.thrifty_bundle_call_cost_rows, thrift
+            ),
         )

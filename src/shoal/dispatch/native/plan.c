@@ -1,11 +1,20 @@
 /* The scans that find holders for rows' sums. */
 #include "plan.h"
 
+/* A bundle in another's call would hold that one up for all its rows. Only next door is that worth it. */
+static inline bool may_share(const Plan *p, Size holder, int32_t party, int32_t other) {
+    return party == other || SEAT(next_door, holder);
+}
+
+static inline bool joins_a_call(const Plan *p, Size holder) {
+    return SEAT(planned, holder) && may_share(p, holder, p->party, SEAT(party, holder));
+}
+
 /* If a call is computed whole before any of it is sent, a row that joins it also puts off its upload. */
 static inline double sent_from(const Plan *p, Size holder, int pieces) {
     const double compute_s = pieces * SEAT(expert_s, holder);
     const bool is_whole = !(p->for_replies && SEAT(row_by_row, holder));
-    if (SEAT(planned, holder) && is_whole) return SEAT(uplink_at, holder) + compute_s;
+    if (is_whole && joins_a_call(p, holder)) return SEAT(uplink_at, holder) + compute_s;
     return later(later(SEAT(cpu_at, holder), p->now) + compute_s, SEAT(uplink_at, holder));
 }
 
@@ -30,7 +39,7 @@ static inline Picks picks_in(const Plan *p, const bool *slices) {
 /* Books a share for now, so that the next row sees it. */
 static void give(Plan *p, Size holder, Item item) {
     const int pieces = count_of(item.picks);
-    p->shares[p->count] = (Share){holder, p->count, item, SEAT(cpu_at, holder), SEAT(uplink_at, holder)};
+    p->shares[p->count] = (Share){holder, p->count, item, SEAT(cpu_at, holder), SEAT(uplink_at, holder), p->party};
     p->count++, p->farthest = Py_MAX(p->farthest, holder);
     SEAT(uplink_at, holder) = sent_from(p, holder, pieces) + SEAT(sum_s, holder);
     SEAT(cpu_at, holder) = later(SEAT(cpu_at, holder), p->now) + pieces * SEAT(expert_s, holder);
@@ -42,18 +51,14 @@ static inline int bundle_rows(const Tables *t, int64_t row) {
     return head >= 0 && head < t->rows.size ? Py_MAX(t->rows.bundle_rows[head], 1) : 1;
 }
 
-/* A bundle that began in another's call would hold that up, and still need one of its own for the rest. */
-static inline bool saves_a_call(const Plan *p, Size holder) {
-    return SEAT(planned, holder) && SEAT(party, holder) == p->party;
-}
-
 static bool cover_row(Plan *p, Item item) {
     const Pool *l = p->l;
     /* A bundle waits only for its slowest row, so a wait counts for less the more rows it has. */
     const double rows = bundle_rows(p->t, item.row), longest_s = l->longest_queue_units * l->unit_s;
-    const double call_cost_s = rows * l->call_cost_rows * l->reply_s;
-    p->queue_weight = l->queue_weight / rows;
     p->party = rows > 1 && p->for_replies ? p->t->rows.head[item.row] + 1 : 0;
+    p->queue_weight = (p->party ? l->bundle_queue_weight : l->queue_weight) / rows;
+    const double call_cost_s = rows * (p->party ? l->bundle_call_cost_rows : l->call_cost_rows) * l->reply_s;
+    const double stretch = p->party ? l->bundle_stretch : l->deadline_stretch;
     double earliest_s[MAX_PICKS], latest_s = INFINITY, deadline_s = INFINITY;
     Size earliest[MAX_PICKS], found = 0;
     int pieces[MAX_PICKS]; /* That share the pick's slice. */
@@ -74,7 +79,7 @@ static bool cover_row(Plan *p, Item item) {
         }
         latest_s = 0;
         EACH_PICK(pick, item.picks) latest_s = later(latest_s, earliest_s[pick]);
-        deadline_s = l->deadline_stretch * latest_s;
+        deadline_s = stretch * latest_s;
     }
     if (isinf(deadline_s)) return false;
 
@@ -88,7 +93,7 @@ static bool cover_row(Plan *p, Item item) {
             int fit = count_of(each->picks & left);
             while (fit >= most && finish_s(p, each->holder, fit) > deadline_s) fit--;
             if (fit < most) continue;
-            const double takes_s = finish_s(p, each->holder, fit) + (saves_a_call(p, each->holder) ? 0 : call_cost_s);
+            const double takes_s = finish_s(p, each->holder, fit) + (joins_a_call(p, each->holder) ? 0 : call_cost_s);
             if (fit > most || takes_s < best_s) best = each, most = fit, best_s = takes_s;
         }
         if (best) {
@@ -165,7 +170,9 @@ static PyObject *list_calls(Plan *p, Item *items) {
     PyObject *calls = PyList_New(0);
     for (const Share *share = p->shares, *end = share + p->count; calls && share < end;) {
         Size holder = share->holder, count = 0, pieces = 0;
-        while (share < end && share->holder == holder && (pieces += count_of(share->item.picks)) <= p->l->max_pieces)
+        const int32_t party = share->party;
+        while (share < end && share->holder == holder && may_share(p, holder, party, share->party) &&
+               (pieces += count_of(share->item.picks)) <= p->l->max_pieces)
             items[count++] = share++->item;
         if (!append(calls, planned_call(holder, items, count))) Py_CLEAR(calls);
     }

@@ -6,6 +6,7 @@ typedef struct {
     Size holder, serial;
     Item item;
     double cpu_at, uplink_at;
+    int32_t party;
 } Share;
 
 typedef struct {
@@ -25,7 +26,7 @@ typedef struct {
     Size *open, open_count, examined; /* Of the first so many holders, those that a batch may go to. */
     const uint16_t *slices; /* Of the row that is being placed, */
     double queue_weight;    /* what a queue weighs for it, */
-    int32_t party;          /* and with whom it likes to share a call: its bundle's head + 1, or 0 for lone rows. */
+    int32_t party;          /* and with whom it may share a call: its bundle's head + 1, or 0 for lone rows. */
 } Plan;
 
 #define SEAT(column, holder) (p->t->seats.column[p->l->seats[holder]])

@@ -53,7 +53,7 @@ typedef struct {
     X(ranking, unit_s) X(ranking, reply_s) X(ranking, batch_s) X(rules, deadline_stretch)                     \
     X(rules, queue_weight) X(rules, longest_queue_units) X(rules, call_cost_rows) X(rules, least_unit_s)   \
     X(rules, short_batch_units) X(rules, short_batch_trips) X(rules, linger_batches) X(rules, rank_units)  \
-    X(rules, harmless_queue_s)                                                                             \
+    X(rules, harmless_queue_s) X(rules, bundle_stretch) X(rules, bundle_queue_weight) X(rules, bundle_call_cost_rows) \
     X(rules, repeated_expert_cost) X(rules, least_slack_s) X(pool, proof_growth)
 #define POOL_ARRAYS(X)                                                                                    \
     X(int32_t, seats, holders, ranking) X(double, idle_s, holders, ranking) X(double, ranks, holders, ranking) \

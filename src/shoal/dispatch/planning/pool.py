@@ -180,7 +180,7 @@ class Pool:
             self.proof_growth = float(
                 np.interp(fullness, rules.growing_fullness, (1.0, rules.full_proof_growth))
             )
-        self.bound = _kernels.bind_pool(self, ranking, self.layer, rules.when_crowded(queueing_delay))
+        self.bound = _kernels.bind_pool(self, ranking, self.layer, rules.under_load(queueing_delay, overload))
 
     def _note_rates(self, now: float) -> None:
         seats, seat, elapsed_s = (
