@@ -51,7 +51,7 @@ The fifth is [mended](bugs/a-misspelled-first-line-opened-a-batch.md), and that 
 - With cuts of the store, 3 of 87 batches of 0.4.0 showed no `cached_tokens` but paid as if cached, 16 tokens less each. Two runs of 0.4.1 fell short by 3 and 16 tokens in all. Two more, which checked each of 157 batches, were exact. It has since been [traced](bugs/batches-seemed-to-pay-too-little.md).
 - The dispatchers' tester's recorded run (seed 77131) had 7 of 415 polls of `/readyz` fail, mostly for want of a leader, and two replies without `cached_tokens`. Other clusters shared its cores.
 - One black-box run of `nodes` had a bystander take 8.06 s, where 8 are allowed, on crowded cores.
-- One of `carriers` logged a traceback, whose [likely cause](bugs/an-unbriefed-child-left-a-traceback.md) is mended, and gave a 429 with no fault behind it.
+- One of `carriers` logged a traceback, whose [likely cause](bugs/an-unbriefed-child-left-a-traceback.md) is mended, and gave a 429 with no fault behind it. [Later runs](bugs/a-host-stopped-the-black-box-check.md) show a likely cause of both.
 
 ## Changed tests
 

@@ -659,6 +659,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Any fault excused a job's `version_gone`](any-fault-excused-a-job.md)
 - [More tests that failed by chance](more-tests-that-failed-by-chance.md)
 - [A test took an event for a token](a-test-took-an-event-for-a-token.md)
+- [The black-box check's devices went mute](the-checks-devices-went-mute.md)
+- [A host stopped the black-box check](a-host-stopped-the-black-box-check.md)
 - [The black-box judge excused too much](the-judge-excused-too-much.md)
 - [The judge took a probe for the next call](the-judge-took-a-probe-for-a-call.md)
 - [One stranger could end, fill or stall a carrier](strangers-against-a-carrier.md)
