@@ -128,3 +128,18 @@ def note_sums(
     Returns the bundles that now have all their sums, whether any sum was used, and whether any
     of the picks still lacks one.
     """
+
+def new_errands() -> object:
+    """A queue of work in C, for one thread to add to and one other to run."""
+
+def add_errand(queue: object, errand: object, /) -> int | None:
+    """Returns its number, counted from 0, or None if the queue is full."""
+
+def cancel_errand(queue: object, number: int, /) -> None:
+    """It is skipped, unless it has begun."""
+
+def errands_done(queue: object, /) -> int:
+    """Those with lower numbers have run or were skipped. The queue lets go of them."""
+
+def run_errands(queue: object, /) -> None:
+    """Without the interpreter's lock, until none has come for 20 ms."""

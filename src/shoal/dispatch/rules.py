@@ -12,6 +12,7 @@ class Rules:
     # How often things are done.
     tick_s: float = 0.001  # What an event loop's timers can resolve.
     least_turn_s: float = 2e-4  # Of work that no reply waits for, between two looks at the sockets.
+    longest_side_check_s: float = 0.02  # After that, proofs wait no more for the thread that checks them.
     serves_a_unit: float = 16.0  # While rows wait, all that waits is offered to holders.
     steps_a_unit: float = 3.0  # Sums are held against their proofs, and proofs are dealt.
     least_lesson_s: float = 0.025  # Paces are learned once a unit, but that costs as much as ten calls.

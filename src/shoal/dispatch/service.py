@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import resource
 import signal
 import time
@@ -37,6 +38,7 @@ from shoal.dispatch.recent_calls import RecentCalls
 from shoal.dispatch.register import Sighting
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
+from shoal.dispatch.side_checks import SideChecks
 from shoal.dispatch.ticker import Ticker
 from shoal.dispatch.unstored import Unstored
 from shoal.ingress.sites import Sites
@@ -47,6 +49,7 @@ from shoal.process.event_log import events
 from shoal.process.role import Role
 from shoal.store import cadence
 from shoal.store.base import StoreAway
+from shoal.system.cores import unpin_thread
 from shoal.system.heap import give_back_forever
 from shoal.wire import peers, sockets
 from shoal.wire.cluster_map import ClusterMap
@@ -221,10 +224,12 @@ async def main(
         settings.lease_s,
         replace(rules, compact_proofs=settings.compact_proofs),
         make_policy,
-        time.process_time,
+        time.thread_time,
         role.secrets.derive_all("tickets" + trial),
     )
     service = DispatcherService(role, dispatcher, rules, make_ticker)
+    leave_core = partial(unpin_thread, os.getppid()) if settings.pinned_cores else None
+    service.ticker.side_checks = SideChecks(rules.longest_side_check_s, leave_core)
     credit_log = CreditLog(settings.dir, role.index, dispatcher)
     recent_calls = RecentCalls(settings.dir, role.index, role.secret("tickets" + trial))
     dispatcher.note_calls(recent_calls.note)
@@ -273,7 +278,7 @@ async def main(
             staff.run(),
             recent_calls.keep_fresh(),
             give_back_forever(),
-            dispatcher.load.starvation.watch_forever(),
+            dispatcher.load.starvation.watch_forever(time.thread_time),
             ticker.failure,
             end_once_corrected(role.library, corrected_at),
         )

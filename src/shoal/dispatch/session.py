@@ -13,9 +13,11 @@ from shoal.dispatch.devices.slice_cache import SliceCache
 from shoal.dispatch.judging.credit import Credit
 from shoal.dispatch.judging.results import Results
 from shoal.dispatch.lease_manager import LeaseManager
+from shoal.dispatch.planning.calls import PROBE
 from shoal.dispatch.planning.pool import Carried
 from shoal.dispatch.register import Sighting, seen
 from shoal.errors import BadInput
+from shoal.model.experts.work import PROOFS
 from shoal.runtime.allowance import Allowance
 from shoal.wire import frames, messages
 from shoal.wire.connection import Connection
@@ -79,6 +81,18 @@ class Session:
             self.turn_away(error, now)
         except (BadInput, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             self.refuse(str(error)[:200], limits.RETRY_AFTER_S, now)
+
+    def open_check(self, call_id: int, result: bytes) -> object | None:
+        """Only for proofs that are owed, and not for a probe's, whose time must be exact."""
+        call = (
+            self._results.owed_call(self.device, call_id) if self.device and self.device.connected else None
+        )
+        if not call or call.wants != PROOFS or call.purpose is PROBE or self._is_carried:
+            return None
+        try:
+            return call.holder.codec.open_check(result, call.work, call.binding)
+        except BadInput:  # `on_frame` meets it again.
+            return None
 
     def turn_away(self, turned: TurnedAway, now: float) -> None:
         self._lease_manager.turned_away[turned.who] = turned.cause

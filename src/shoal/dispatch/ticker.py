@@ -14,7 +14,9 @@ from shoal.dispatch.dispatcher import Dispatcher
 from shoal.dispatch.outbox import Link
 from shoal.dispatch.rules import Rules
 from shoal.dispatch.session import Session
+from shoal.dispatch.side_checks import SideChecks
 from shoal.wire import peers
+from shoal.wire.frames import is_only_proofs
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +28,7 @@ class Ticker:
         self._dispatcher, self._rules, self._loop = dispatcher, rules, asyncio.get_running_loop()
         # The tables can't be trusted after one.
         self.failure: asyncio.Future[None] = self._loop.create_future()
+        self.side_checks: SideChecks | None = None  # Without it, proofs are checked as they are taken.
         self._inbox: Inbox = []
         self._outgoing = peers.outgoing_of(self._loop)
         self._timer, self._timer_at = self._loop.call_soon(self._on_timer), -inf
@@ -64,10 +67,15 @@ class Ticker:
         self._note_lag(frames, now)
         try:
             self._take(inbox, now)
+            checks = self.side_checks if self.side_checks and self.side_checks.oldest_at < inf else None
+            if checks:  # Their calls are not overdue.
+                dispatcher.lag.read_until = clock.earlier(checks.oldest_at, self._looked_at)
             self._outgoing.is_due = True
             dispatcher.tick(now)
             self._outgoing.flush()
             ticked_at = ended_at = clock.now()
+            if checks:
+                ended_at = self._take_checked(checks, now, ticked_at)
             if dispatcher.due_at <= now:
                 ended_at = self._work(now, ticked_at)
         except Exception as error:
@@ -78,11 +86,24 @@ class Ticker:
         self._frames += frames
         self._frames_s += frames * (ticked_at - ((self._began_at + now) / 2 if follows else now))
         self._began_at, self._ended_at = now, ended_at
-        self._plan_next(dispatcher.due_at, now)
+        due_at = dispatcher.due_at
+        self._plan_next(clock.earlier(due_at, now + self._rules.tick_s) if checks else due_at, now)
+
+    def _take_checked(self, checks: SideChecks, now: float, ticked_at: float) -> float:
+        """Returns when it ended."""
+        until, ended_at = self._work_until(now, ticked_at), ticked_at
+        for session, result in checks.take_due(now):
+            self._handle(session, result, now)
+            if (ended_at := clock.now()) > until:
+                break
+        return ended_at
+
+    def _work_until(self, now: float, ticked_at: float) -> float:
+        return ticked_at + max(ticked_at - now, self._rules.least_turn_s)
 
     def _work(self, now: float, ticked_at: float) -> float:
         """Returns when it ended."""
-        until = ticked_at + max(ticked_at - now, self._rules.least_turn_s)
+        until = self._work_until(now, ticked_at)
         self._outgoing.is_due = True
         while self._dispatcher.work(now) and clock.now() < until:
             pass
@@ -114,21 +135,28 @@ class Ticker:
 
     def _take(self, inbox: Inbox, now: float) -> None:
         self._outgoing.is_due = True
+        checks, came_at = self.side_checks, now - self._dispatcher.lag.unread_s
         for source, item in inbox:
-            try:
-                if item is None:
-                    self._on_close(source, now)
-                elif isinstance(source, Session):
-                    source.on_frame(item, now)
-                else:
-                    self._dispatcher.on_message(source, item, now)
-            except Exception:
-                log.exception("a connection is ended, since its message could not be handled")
-                source.close()
+            if checks and isinstance(source, Session):
+                if type(item) is bytes and is_only_proofs(item) and checks.add(source, item, came_at):
+                    continue
+                if source in checks.by_session and not checks.may_overtake(source, item):
+                    for result in checks.take_all(source):
+                        self._handle(source, result, now)
+            self._handle(source, item, now)
         self._outgoing.flush()
 
-    def _on_close(self, source: Session | Link, now: float) -> None:
-        if isinstance(source, Session):
-            source.on_close(now)
-        else:
-            self._dispatcher.on_link_closed(source)
+    def _handle(self, source: Session | Link, item: Any, now: float) -> None:
+        try:
+            if not isinstance(source, Session):
+                if item is None:
+                    self._dispatcher.on_link_closed(source)
+                else:
+                    self._dispatcher.on_message(source, item, now)
+            elif item is None:
+                source.on_close(now)
+            else:
+                source.on_frame(item, now)
+        except Exception:
+            log.exception("a connection is ended, since its message could not be handled")
+            source.close()

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import time
 from bisect import bisect
+from collections.abc import Callable
 from math import inf
 
 log = logging.getLogger(__name__)
@@ -46,13 +47,13 @@ class Starvation:
         elif now > self._deserved_at + self._hold_s:
             self.grade, self._deserved_at, self._mended_at = deserved, now, now
 
-    async def watch_forever(self) -> None:
+    async def watch_forever(self, cpu_clock: Callable[[], float] = time.process_time) -> None:
         loop = asyncio.get_running_loop()
         nap: asyncio.TimerHandle
 
         def wake(began_at: float, began_cpu_s: float) -> None:  # A task's nap costs twice as much.
             nonlocal nap
-            now, cpu_s, before = time.monotonic(), time.process_time(), self.grade
+            now, cpu_s, before = time.monotonic(), cpu_clock(), self.grade
             nap = loop.call_later(NAP_S, wake, now, cpu_s)
             self.note(now - began_at, cpu_s - began_cpu_s, now)
             if self.grade and not before:
@@ -60,7 +61,7 @@ class Starvation:
             elif before and not self.grade:
                 log.info("this process is no longer starved of CPU")
 
-        nap = loop.call_later(NAP_S, wake, time.monotonic(), time.process_time())
+        nap = loop.call_later(NAP_S, wake, time.monotonic(), cpu_clock())
         try:
             await loop.create_future()
         finally:

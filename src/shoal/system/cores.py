@@ -37,8 +37,18 @@ def unpin(like: int) -> None:
     Its parent is pinned there, and Linux often wakes a process on its waker's core. See journal/the-hop.md.
     """
     if sys.platform == "linux":
-        allowed = os.sched_getaffinity(like)
-        cores = allowed - os.sched_getaffinity(0) or allowed
+        cores = _others_of(like)
         for thread in Path("/proc/self/task").iterdir():
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread.name), cores)
+
+
+def unpin_thread(like: int) -> None:
+    """The same, for the calling thread alone."""
+    if sys.platform == "linux":
+        os.sched_setaffinity(0, _others_of(like))
+
+
+def _others_of(like: int) -> set[int]:
+    allowed = os.sched_getaffinity(like)
+    return allowed - os.sched_getaffinity(0) or allowed

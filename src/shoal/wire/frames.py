@@ -99,6 +99,11 @@ def call_of_result(frame: bytes) -> int:
     return call
 
 
+def is_only_proofs(frame: bytes) -> bool:
+    """Whether it is a result without sums."""
+    return frame[8:RESULT_HEADER_BYTES] == b"\0\0\0\0" and frame[0] == RESULT
+
+
 def pack_early_sum(call: int, packed: bytes) -> bytes:
     return _EARLY_SUM.pack(EARLY_SUM, call) + packed
 

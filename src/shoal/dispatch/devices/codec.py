@@ -62,3 +62,7 @@ class CallCodec:
         )
         terms = [] if wants == SUMS else self._checker.terms(self._keys, work, proofs, binding)
         return terms, [] if wants == PROOFS else self._checker.read_sums(sums, len(items) // ITEM_BYTES)
+
+    def open_check(self, result: bytes, work: bytes, binding: bytes) -> object:
+        """For a call that wants only proofs: the errand that finds its terms."""
+        return self._checker.open_check(self._keys, work, unpack_result(memoryview(result))[2], binding)

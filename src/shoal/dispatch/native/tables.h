@@ -115,7 +115,8 @@ static inline bool within(Size first, Size count, Size size) {
 #define KERNELS(X)                                                                                        \
     X(load) X(write_work) X(write_call) X(note_sent) X(note_answer) X(note_proofs) X(note_sums)                          \
     X(move) X(move_rows) X(take_parts)  X(judge_sums) X(take_checked) X(find_waiting) X(take_overdue)      \
-    X(cover) X(fill) X(deal) X(soonest_prover) X(use_huge_pages)
+    X(cover) X(fill) X(deal) X(soonest_prover) X(use_huge_pages) X(new_errands) X(add_errand)            \
+    X(cancel_errand) X(errands_done) X(run_errands)
 #define KERNEL(name) PyObject *name(PyObject *Py_UNUSED(module), PyObject *const *args, Size arg_count)
 #define DECLARE(name) KERNEL(name);
 KERNELS(DECLARE)

@@ -24,7 +24,7 @@ from shoal.model.experts.proof_numpy import P, Residues, SliceKeys, dot
 from shoal.model.experts.slices import Slice, take, view_tensors
 from shoal.model.experts.work import SUMS, read_work
 
-__all__ = ["Checker", "P", "SliceKeys", "add_up", "key_shape", "mix_totals"]
+__all__ = ["Checker", "P", "SliceKeys", "add_up", "key_shape", "mix_totals", "terms_of"]
 
 if TYPE_CHECKING or not expert_native.BUILT:  # both have the same signatures
     from shoal.model.experts import proof_numpy as _backend
@@ -80,11 +80,19 @@ class Checker:
 
         They may be compact only if the call had a nonce. `binding` is then that nonce and the ticket.
         """
-        if binding and proofs[:1] == compact_numpy.MAGIC:
+        if _are_compact(proofs, binding):
             kernels = expert_native.kernels if expert_native.BUILT else compact_numpy
             terms: list[int] | None = kernels.compact_terms(self._r1, keys, work, proofs, binding)
             return terms
         return _backend.terms(self._r1, keys, work, proofs)
+
+    def open_check(
+        self, keys: tuple[SliceKeys, ...], work: bytes, proofs: bytes | memoryview, binding: bytes
+    ) -> object:
+        """The same, as an errand for another thread. It needs the kernels. `terms_of` has its outcome."""
+        if _are_compact(proofs, binding):
+            return expert_native.kernels.open_check(self._r1, keys, work, proofs, binding)
+        return expert_native.kernels.open_check(self._r1, keys, work, proofs)
 
     def read_sums(self, sums: bytes | memoryview, rows: int) -> list[tuple[bytes, int]] | None:
         """For each row, its packed vector and r2 . vector mod P; or None if the sums are malformed.
@@ -111,6 +119,14 @@ class Checker:
         shape = self.hidden, self.intermediate
         if common_shape([held]) != shape:
             raise BadInput(f"experts of shape {common_shape([held])} were given to a checker for {shape}")
+
+
+def terms_of(check: object) -> list[int] | None:
+    return expert_native.kernels.terms_of(check)
+
+
+def _are_compact(proofs: bytes | memoryview, binding: bytes) -> bool:
+    return bool(binding) and proofs[:1] == compact_numpy.MAGIC
 
 
 def key_shape(data: bytes) -> tuple[int, int]:

@@ -24,7 +24,7 @@ static const char *const COMPLAINTS[] = {
 
 static const char MALFORMED_SUM[] = "a sum is malformed";
 static const char OTHER_SHAPE[] = "the keys are of another shape than the secret";
-static const char SLICE[] = "slice", KEYS[] = "keys";
+static const char SLICE[] = "slice", KEYS[] = "keys", ERRAND[] = "errand";
 static const ShoalPath *path;
 static PyObject *bad_input, *native_name;
 
@@ -188,38 +188,6 @@ static PyObject *list_of(const uint64_t *numbers, size_t count) {
     return list;
 }
 
-static PyObject *check_call(ShoalCall *call, const uint64_t *r1, size_t length, const Py_buffer *proofs) {
-    if (length != 2 * call->intermediate) return refuse(OTHER_SHAPE);
-    const size_t pieces = call->piece_count;
-    const size_t room_bytes = shoal_room_bytes(length);
-    uint8_t *memory =
-        allocate(SHOAL_CACHE_LINE + room_bytes + length * (4 + 1) + pieces * (8 + sizeof(ShoalPiece)));
-    if (!memory) return NULL;
-    float *floats = (float *)((uint8_t *)aligned(memory) + room_bytes);
-    const ShoalCheckScratch scratch = {aligned(memory), floats, (int8_t *)(floats + length)};
-    uint64_t *terms = (uint64_t *)(scratch.values + length);
-    PyObject *result = NULL;
-    if (is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + pieces)))) {
-        const bool right = path->terms(call, r1, proofs->buf, (size_t)proofs->len, scratch, terms);
-        result = right ? list_of(terms, pieces) : Py_NewRef(Py_None);
-    }
-    PyMem_Free(memory);
-    return result;
-}
-
-FASTCALL(terms) {
-    size_t length;
-    const uint64_t *r1 = expect_arguments(count, 4) ? read_residues(args[0], &length) : NULL;
-    Py_buffer proofs;
-    if (!r1 || PyObject_GetBuffer(args[3], &proofs, PyBUF_SIMPLE)) return NULL;
-    OpenCall open;
-    PyObject *result =
-        open_call(&open, args[1], KEYS, args[2]) ? check_call(&open.call, r1, length, &proofs) : NULL;
-    close_call(&open);
-    PyBuffer_Release(&proofs);
-    return result;
-}
-
 typedef struct {
     ShoalMemory memory;
     bool ran_out;
@@ -261,36 +229,94 @@ static PyObject *compact(PyObject *Py_UNUSED(module), PyObject *args) {
     return result;
 }
 
-static PyObject *check_compact_call(ShoalCall *call, const uint64_t *r1, size_t length, ShoalBytes proof,
-                                    ShoalBytes binding) {
-    if (length != 2 * call->intermediate) return refuse(OTHER_SHAPE);
-    uint64_t *terms = allocate(call->piece_count * (sizeof *terms + sizeof(ShoalPiece)));
+/* A check of one call's proofs. It keeps all that it reads, and `run` needs no GIL. */
+typedef struct Check {
+    void (*run)(struct Check *check); /* First, as dispatch/native/errands.c expects. */
+    OpenCall open;
+    PyObject *secret;
+    const uint64_t *r1;
+    Py_buffer proofs, binding;
+    uint64_t *terms;
+    enum { UNCHECKED, RIGHT, WRONG, RAN_OUT } outcome;
+} Check;
+
+static void run_exact(Check *c) {
+    const size_t length = 2 * c->open.call.intermediate, room_bytes = shoal_room_bytes(length);
+    void *memory = malloc(SHOAL_CACHE_LINE + room_bytes + length * (4 + 1));
+    c->outcome = RAN_OUT;
+    if (!memory) return;
+    float *floats = (float *)((uint8_t *)aligned(memory) + room_bytes);
+    const ShoalCheckScratch scratch = {aligned(memory), floats, (int8_t *)(floats + length)};
+    const bool right = path->terms(&c->open.call, c->r1, c->proofs.buf, (size_t)c->proofs.len, scratch, c->terms);
+    c->outcome = right ? RIGHT : WRONG;
+    free(memory);
+}
+
+static void run_compact(Check *c) {
     Heap heap = {{reserve, NULL}, false};
-    PyObject *result = NULL;
-    if (terms && is_ok(shoal_read_pieces(call, (ShoalPiece *)(terms + call->piece_count)))) {
-        const bool right = path->compact_terms(call, r1, proof, binding, &heap.memory, terms);
-        if (right) result = list_of(terms, call->piece_count);
-        else result = heap.ran_out ? PyErr_NoMemory() : Py_NewRef(Py_None);
-    }
+    const bool right =
+        path->compact_terms(&c->open.call, c->r1, bytes_of(&c->proofs), bytes_of(&c->binding), &heap.memory, c->terms);
+    c->outcome = right ? RIGHT : heap.ran_out ? RAN_OUT : WRONG;
     free(heap.memory.start);
-    PyMem_Free(terms);
+}
+
+/* The arguments are those of `terms`, or of `compact_terms`. Must be followed by end_check. */
+static bool begin_check(Check *c, PyObject *const *args, bool is_compact) {
+    size_t length;
+    *c = (Check){.run = is_compact ? run_compact : run_exact, .secret = Py_NewRef(args[0])};
+    if (!(c->r1 = read_residues(c->secret, &length)) || PyObject_GetBuffer(args[3], &c->proofs, PyBUF_SIMPLE) ||
+        (is_compact && PyObject_GetBuffer(args[4], &c->binding, PyBUF_SIMPLE)) ||
+        !open_call(&c->open, args[1], KEYS, args[2]))
+        return false;
+    ShoalCall *call = &c->open.call;
+    if (length != 2 * call->intermediate) return refuse(OTHER_SHAPE);
+    c->terms = allocate(call->piece_count * (sizeof *c->terms + sizeof(ShoalPiece)));
+    return c->terms && is_ok(shoal_read_pieces(call, (ShoalPiece *)(c->terms + call->piece_count)));
+}
+
+static void end_check(Check *c) {
+    PyMem_Free(c->terms);
+    close_call(&c->open);
+    PyBuffer_Release(&c->proofs);
+    PyBuffer_Release(&c->binding);
+    Py_DECREF(c->secret);
+}
+
+static PyObject *outcome_of(const Check *c) {
+    if (c->outcome == UNCHECKED) return PyErr_Format(PyExc_ValueError, "that check has not run");
+    if (c->outcome == RAN_OUT) return PyErr_NoMemory();
+    return c->outcome == RIGHT ? list_of(c->terms, c->open.call.piece_count) : Py_NewRef(Py_None);
+}
+
+static PyObject *check_now(PyObject *const *args, bool is_compact) {
+    Check c;
+    PyObject *result = begin_check(&c, args, is_compact) ? (c.run(&c), outcome_of(&c)) : NULL;
+    end_check(&c);
     return result;
 }
 
-static PyObject *compact_terms(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *secret, *keys, *work, *result = NULL;
-    Py_buffer proof, binding;
-    if (!PyArg_ParseTuple(args, "OOOy*y*", &secret, &keys, &work, &proof, &binding)) return NULL;
-    OpenCall open;
-    size_t length;
-    const uint64_t *r1;
-    if (open_call(&open, keys, KEYS, work) && (r1 = read_residues(secret, &length))) {
-        result = check_compact_call(&open.call, r1, length, bytes_of(&proof), bytes_of(&binding));
-    }
-    close_call(&open);
-    PyBuffer_Release(&proof);
-    PyBuffer_Release(&binding);
-    return result;
+FASTCALL(terms) { return expect_arguments(count, 4) ? check_now(args, false) : NULL; }
+
+FASTCALL(compact_terms) { return expect_arguments(count, 5) ? check_now(args, true) : NULL; }
+
+static void free_check(Check *c) {
+    end_check(c);
+    PyMem_Free(c);
+}
+
+static void drop_check(PyObject *capsule) { free_check(PyCapsule_GetPointer(capsule, ERRAND)); }
+
+FASTCALL(open_check) {
+    Check *c = count == 4 || expect_arguments(count, 5) ? allocate(sizeof *c) : NULL;
+    if (!c) return NULL;
+    PyObject *capsule = begin_check(c, args, count == 5) ? PyCapsule_New(c, ERRAND, drop_check) : NULL;
+    if (!capsule) free_check(c);
+    return capsule;
+}
+
+static PyObject *terms_of(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    const Check *c = PyCapsule_GetPointer(capsule, ERRAND);
+    return c ? outcome_of(c) : NULL;
 }
 
 static PyObject *split_sums(const uint64_t *r2, size_t hidden, const Py_buffer *sums, Py_ssize_t rows,
@@ -494,7 +520,9 @@ static PyMethodDef METHODS[] = {
     FAST_METHOD(mix_totals),
     FAST_METHOD(project),
     {"compact", compact, METH_VARARGS, NULL},
-    {"compact_terms", compact_terms, METH_VARARGS, NULL},
+    FAST_METHOD(compact_terms),
+    FAST_METHOD(open_check),
+    {"terms_of", terms_of, METH_O, NULL},
     {"pack_all", pack_all, METH_VARARGS, NULL},
     {"hold", hold, METH_VARARGS, NULL},
     {"paths", paths, METH_NOARGS, NULL},
