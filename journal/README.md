@@ -63,7 +63,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Carriers: many processes for a layer's bytes](carriers.md)
 - [The dispatcher's own core: porters, windows and loans](porters.md)
 - [Where a carrier's hop waits](the-hop.md)
-- [No hop for narrow rows](no-hop-for-narrow-rows.md)
+- [A lone dispatcher, for narrow rows](a-lone-dispatcher.md)
 - [The main job on a full machine: the accounts, and the limit that we met](a-full-machine.md)
 
 ### The engine: scheduling, prefill and the KV cache

@@ -2,7 +2,7 @@
 
 Devices' uplinks bound the bytes that can come, so carriers follow the number of devices, and the cores that
 are free for them. They can't wait for the load itself: a TLS session can't move to another process, and
-a standby must take all of it at once. Narrow rows get none: journal/no-hop-for-narrow-rows.md.
+a standby must take all of it at once. Narrow rows get none: journal/a-lone-dispatcher.md.
 """
 
 import asyncio
