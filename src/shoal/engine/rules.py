@@ -101,8 +101,8 @@ class Rules:
     needs_memory_s: float = 30.0  # over so long.
     mild_stretch: float = 0.15  # A slower pace would itself be the p99 gap,
     most_late_share: float = 0.009  # so it is taken only to keep the late ones under this share.
-    burst_stretch: float = 0.75  # With drafts it is at least this, if first tokens are not held,
-    slack_decodes: float = 1.5  # and e times less for each so many decodes that they are.
+    burst_stretch: float = 1.0  # With drafts it is at least this, if first tokens are not held,
+    slack_decodes: float = 1.0  # and e times less for each so many decodes that they are.
     own_pace_gain: float = 2.0  # A reply has its own pace if its drafts gain so many times more, or less.
     first_decodes_s: tuple[float, ...] = 0.0, 2 / 3, 2.0, 5.0  # If drafts' bursts are so far apart,
     first_bursts_s: tuple[float, ...] = 0.0, 1.0, 1.5, 3.5  # a first token is held so much longer,
