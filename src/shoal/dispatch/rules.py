@@ -148,7 +148,7 @@ class Rules:
     roll_call_share: float = 0.01  # With so many heartbeats a little late, a network may be down.
 
     # A dispatcher with spare cores has a carrier for so many devices, once it has more than the least.
-    least_wide_row_bytes: int = 1024  # Narrower rows' bytes cost it hardly more than a child's pipe would.
+    least_wide_row_bytes: int = 1024  # Narrower ones gain little: journal/a-lone-dispatcher.md.
     devices_a_carrier: int = 64
     least_carried_devices: int = 128
     most_carriers: int = 12  # With more, the dispatcher's own core would be the limit.
