@@ -62,7 +62,7 @@ def test_any_drafter_with_lies_failovers_and_short_memory_gives_the_references_b
 
 
 def test_a_perfect_chain_is_one_bundle_of_seven_tokens():
-    fleet = drafted_fleet(chance=1.0, split_trunk_share=0.0, quick_prompt_tokens=0)
+    fleet = drafted_fleet(chance=1.0, split_trunk_share=0.0)
     fleet.finish(fleet.start(Reply(max_tokens=71)))
     assert passes(fleet) == 10
 

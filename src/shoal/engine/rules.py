@@ -29,7 +29,9 @@ class Rules:
     # Admission.
     short_prompt_tokens: int = 512  # New ones. Such a prompt passes those that are longer.
     quick_prompt_tokens: int = 96  # The rows of one with no more go to devices as a reply's do,
-    quick_of_replies: float = 1.5  # unless more such tokens are in flight than so many for each reply.
+    quick_of_replies: float = 0.5  # unless more such rows are in flight than this share of replies' rows,
+    quick_fullness: float = 0.85  # or the devices are fuller, since a reply's row costs them more,
+    quick_saving_s: float = 1.0  # or that would save less. It saves about a unit at each layer.
     long_share: float = SHARES[LONG]  # Long prompts' least pace over short ones', and the same for memory.
     batch_line_share: float = (
         0.25  # Of the memory. One batch line of up to this size runs however short that is.

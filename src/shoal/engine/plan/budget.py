@@ -100,9 +100,14 @@ class Budget:
 
     def may_be_quick(self, tokens: int, flying_tokens: int) -> bool:
         """Whether a prompt may go as a reply, beside so many tokens that do. It then takes half as long."""
-        rules = self._rules
-        has_room = flying_tokens <= rules.quick_of_replies * self._usage.replies
-        return tokens <= rules.quick_prompt_tokens and has_room and not self._crowd.is_here
+        rules, fleet, usage = self._rules, self.fleet, self._usage
+        return (
+            tokens <= rules.quick_prompt_tokens
+            and flying_tokens <= rules.quick_of_replies * usage.replies * usage.rows_a_bundle
+            and fleet.fullness <= rules.quick_fullness
+            and fleet.layers * fleet.unit_s >= rules.quick_saving_s
+            and not self._crowd.is_here
+        )
 
     def on_free(self) -> None:
         """No prompt waits for it."""
