@@ -37,3 +37,15 @@ The figure rests on about 32 bundles. That of a route without work fades towards
 - A primary that is none of these keeps its work. Its devices are then the cause, and two dispatchers would book them blind to each other.
 
 Echoes now count only on a link with work, beyond twice the median link's queue and at least 40 ms. A link without work gets one in 10 s.
+
+## What it gained
+
+These are single runs at full size. Other changes came between them, and the last had calmer hosts, so only the count of lines is this rule's alone.
+
+| | `3138880d` | `4f0c02d2` | With the rule, `323f42e5` |
+| --- | --- | --- | --- |
+| Lines that say "is avoided" | 12,654 | Over 5,000 | 62 |
+| Devices' bytes that went to their primaries | 59% | 71% | 90% |
+| The slowest dispatcher's mean, over the median one's, ms | 484; 47 | | 160; 27 |
+
+The slowest was still a standby. An engine tries it again whenever its figure has faded.
