@@ -42,6 +42,7 @@ class Simulation:
     @cramped
     def __init__(self, seed, policy=None, drafter=None, models=None, **engine):
         policy = policy or (Policy if seed % 3 else WholeProofPolicy)
+        engine["quick_prompt_tokens"] = 10  # So that faults strike prompts of both kinds.
         self.rig = rig = Rig(3, policy, seed, models, drafter, IMPATIENT if seed % 4 > 1 else RULES, **engine)
         self.rng, self.cancelled, self.met, self.honest, self.liars = rig.rng, [], Counter(), [], []
         self._sizes, self._seated, rig.after_tick = {}, {}, self.check
@@ -211,7 +212,8 @@ class Simulation:
         """The random faults may never strike a device while its result is on the way."""
         for device in self.rig.devices:
             device.withholds = lambda wants: True
-        self.start_chat()
+        prompt = self.rng.choices(range(100), k=20)  # A repeated one may need no device.
+        self.rig.chat(prompt, model=self.rig.models[0])
         self.rig.run(0.1)
         for device in self.rig.devices:
             if device.withheld:
