@@ -880,3 +880,14 @@ A model that had not written them read each, and broke the product on purpose to
 | `fleets/test_decisions`: an unlisted name is refused (b11a650b) | Yes. A stub makes its batch's only line pass for a later one, and `test_later_changes` has the first line. It passes with a real second line too. If lines may have unlisted names, two of its three cases fail, and the rule for `:closed` refuses the third |
 | `test_two_runs`: a run that is paused as it refuses (b11a650b) | Yes. Only its stub takes the product's new argument. It fails if a member does not wait for the local upgrade |
 | `jobs/test_ended_keys`: closing an account (5c87ab5e) | Yes. Only the case with a revocation needs its work to have started, and it still waits for that. The other is again as it was first written. Both fail if waiting work is not ended |
+
+## 0.4.1: small prompts that go as replies
+
+Five tests failed once a prompt of up to 96 tokens went to devices as a reply. None showed a fault of the product. No second reader has checked these edits.
+
+| Test | Change |
+| --- | --- |
+| `test_chains`: a machine that lost power (three cases) | A call for 7 proofs was now on its way when the power went. The device computed it and was rightly paid, but the test had already listed its receipts. It lists them after such calls have arrived, and still asks for exactly their sum |
+| `promises/test_carriers`: prompts wait while carriers are full | Its prompts of 1 and 40 tokens had become replies, which don't wait. Its engine now sends them as prompts |
+| `test_simulation`: two versions of any shapes | Its last step must revoke a lease under a result. The chat that it drew for that now repeated an earlier one, and needed no device. It uses a new prompt |
+| All of `test_simulation` | Nearly all of its prompts were small enough to go as replies. Its limit is now 10 tokens, so that faults strike both kinds. Its seeds and checks are the same |
