@@ -2,7 +2,8 @@
 
 A first token waits as long as nearly any check takes. Later ones leave at one steady pace, slower than they
 are made, so a buffer builds up through the reply, and hides slow spells. That pace is the quickest that would
-have kept nearly all recent tokens on time. A reply whose buffer is ample goes nearly as fast as it is made.
+have kept nearly all recent tokens on time, and leaves a margin for drafts that will fail.
+A reply whose buffer is ample goes nearly as fast as it is made.
 The slowest engine's pace would set the p99 gap, and each sees few late tokens, so all take the median.
 A decode is one pass of a reply, and a burst the tokens that it yields.
 
