@@ -883,11 +883,11 @@ A model that had not written them read each, and broke the product on purpose to
 
 ## 0.4.1: small prompts that go as replies
 
-Five tests failed once a prompt of up to 96 tokens went to devices as a reply. None showed a fault of the product. No second reader has checked these edits.
+Five cases failed while every prompt of up to 96 tokens went to devices as a reply. None showed a fault of the product.
+In three of `test_chains`, a call for 7 proofs was on its way when the power went, and was rightly paid after the test had listed the receipts. In `promises/test_carriers`, the prompts that should wait had become replies.
+Those four are unchanged, since a shallow model now has no such prompts. No second reader has checked the other edits:
 
 | Test | Change |
 | --- | --- |
-| `test_chains`: a machine that lost power (three cases) | A call for 7 proofs was now on its way when the power went. The device computed it and was rightly paid, but the test had already listed its receipts. It lists them after such calls have arrived, and still asks for exactly their sum |
-| `promises/test_carriers`: prompts wait while carriers are full | Its prompts of 1 and 40 tokens had become replies, which don't wait. Its engine now sends them as prompts |
-| `test_simulation`: two versions of any shapes | Its last step must revoke a lease under a result. The chat that it drew for that now repeated an earlier one, and needed no device. It uses a new prompt |
-| All of `test_simulation` | Nearly all of its prompts were small enough to go as replies. Its limit is now 10 tokens, so that faults strike both kinds. Its seeds and checks are the same |
+| `test_simulation`: two versions of any shapes | Its last step must revoke a lease under a result. The chat that it drew for that could repeat an earlier one, and then needed no device. It uses a new prompt |
+| All of `test_simulation` | Prompts of up to 10 tokens may go as replies, though its models are shallow, so that faults strike both kinds. Its seeds and checks are the same |

@@ -40,9 +40,6 @@ def lose_power_after_a_call(folder):
     rig.run_until(lambda: device.withheld)
     rotate(rig)
     Unstored(folder, rig.station.writer)
-    device.claims = False
-    rig.run(0.1)  # Calls that were on their way arrive.
-    device.claims = True
     return rig, list(device.receipts.all)
 
 

@@ -42,7 +42,7 @@ class Simulation:
     @cramped
     def __init__(self, seed, policy=None, drafter=None, models=None, **engine):
         policy = policy or (Policy if seed % 3 else WholeProofPolicy)
-        engine["quick_prompt_tokens"] = 10  # So that faults strike prompts of both kinds.
+        engine |= {"quick_prompt_tokens": 10, "quick_saving_s": 0.0}  # So faults strike both kinds of prompt.
         self.rig = rig = Rig(3, policy, seed, models, drafter, IMPATIENT if seed % 4 > 1 else RULES, **engine)
         self.rng, self.cancelled, self.met, self.honest, self.liars = rig.rng, [], Counter(), [], []
         self._sizes, self._seated, rig.after_tick = {}, {}, self.check

@@ -217,9 +217,9 @@ def test_so_they_do_with_drafts_and_with_two_versions(simulation, told):
     assert with_faults(simulation)(4).play()["wrong"] and told[m.Answer, True]
 
 
-def carried_rig(phones=1, **engine):
+def carried_rig(phones=1):
     rigs.Rig.carried = 1
-    rig = rigs.Rig(**engine)
+    rig = rigs.Rig()
     rig.device(delay_s=0.002), rig.phones(phones)
     rig.warm_up()
     return rig
@@ -321,7 +321,7 @@ def test_a_carrier_forgets_the_calls_that_were_declined():
 
 
 def test_no_proofs_go_to_a_full_carrier_and_prompts_wait_while_most_are_full():
-    rig = carried_rig(quick_prompt_tokens=0)
+    rig = carried_rig()
     planner = rig.station.dispatcher._planner
     planner.intake.review, planner.intake._carriers = lambda: None, 1
     planner.intake._windows = {each.near.number: 0 for each in rig.station.carriers}
