@@ -90,6 +90,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 - [Which drafters, and how their chances are set](drafters.md)
 - [Drafts under load](drafts-under-load.md)
 - [Drafts that share calls, and where a first token's time goes](drafts-share-calls.md)
+- [A drafted bundle's time at the devices](bundles-at-devices.md)
 - [Drafts from DeepSeek-V3's own module](multi-token.md)
 - [An emulated drafter that is fitted to recorded guesses](fitted-drafter.md)
 
