@@ -51,6 +51,8 @@ With timers, at 15,000 rows and 8,600 calls a second, the core went to these:
 Only the checks are large, pure C, and awaited by no reply. So the dispatcher opens each check, and a thread runs it without ever taking the interpreter's lock. That thread naps for 1 ms when it has nothing, so adding a check makes no system call.
 In turns on the rig, the main thread fell from 0.771 of a core to 0.732, each ± 0.01, and a reply's median from 14.9 ms to 14.6. Side by side at overload, with a third of the CPU withheld, we saw no gain: 12,305 rows a second without, and 11,966 with.
 
+With the thread, `faults-short.toml` on seed 4412 broke no promise, and refused 4 lies and 42 stale results.
+
 | Turned down, without building it | Why |
 | --- | --- |
 | A thread in Python that lets go of the lock for each check | A full dispatcher hardly ever frees the lock, so each of 2,200 checks a second would wait up to 5 ms for it, and then stop the dispatcher |
