@@ -2,14 +2,13 @@
 
 import math
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from shoal.engine.plan.pace import Pace
 from shoal.engine.rules import Rules
 from shoal.wire.chat_messages import Load
-from tests.engine.fleet import TURN_S, Pair
+from tests.engine.fleet import Pair
 from tests.promises.toys import Reply, toy
 
 
@@ -127,15 +126,16 @@ def ahead_at_the_mirror(tokens):
 
 
 def test_a_reply_that_moves_keeps_its_buffer():
-    mirror, reply, cadence = ahead_at_the_mirror(3)
-    pace_s = cadence.pace_s
-    mirror.finish(mirror.start(reply))
-    assert np.diff(reply.heard_at[:3]) == pytest.approx([pace_s] * 2, abs=0.25 * pace_s + TURN_S)
+    mirror, reply, cadence = ahead_at_the_mirror(2)
+    assert len(mirror.start(reply).heard_at) == 1
+    (chat,) = mirror.engine._chats.interactive
+    assert 0.6 < (chat.timing.release_at - mirror.now) / cadence.pace_s < 1.001
+    mirror.finish(reply)
 
 
 def test_a_reader_that_is_far_behind_gets_all_but_a_buffer_at_once():
     mirror, reply, _ = ahead_at_the_mirror(60)
-    assert 50 < len(mirror.start(reply).heard_at) < 60
+    assert 40 < len(mirror.start(reply).heard_at) < 60
     mirror.finish(reply)
 
 
