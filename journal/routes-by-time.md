@@ -49,3 +49,6 @@ These are single runs at full size. Other changes came between them, and the las
 | The slowest dispatcher's mean, over the median one's, ms | 484; 47 | | 160; 27 |
 
 The slowest was still a standby. An engine tries it again whenever its figure has faded.
+
+`thin_link_slows_whole_fleet` ran again four times, on four cores. Tokens a second before and after the link narrowed were 611 and 337, 637 and 611, 685 and 652, and 668 and 645.
+The thin link had under 2% of the pieces in each. We did not trace the first run's loss. The host withheld no CPU in the others, and we did not record that for the first. `limping.toml` has not run with this rule.
