@@ -51,25 +51,27 @@ class Process:
 
 
 class Spell(NamedTuple):
-    """Counts are for each row."""
+    """Counts are for each bundle."""
 
     sum_calls: float
     hedges: float
     row_s: float
     slowest_row_s: float
+    answers_per_s: float
+    checks_per_s: float
 
 
 class StarvedLayer(World):
     """It is the ticker's event loop too. All answers take one `path`, as through one congested router."""
 
-    def __init__(self, folder, monkeypatch, sessions, seed=1):
+    def __init__(self, folder, monkeypatch, sessions, seed=1, rows=1, others_s=OTHER_LAYERS_S):
         random.seed(seed)
         scenario = replace(load_scenario(FIFTH), seed=seed)
         groups = [replace(group, count=group.count // LAYERS // 2) for group in scenario.devices]
         scenario = replace(scenario, devices=groups, model=replace(scenario.model, layers=1))
         model = Model.open(make_versions(scenario, folder)[0])
         self._sockets, self._callbacks, self._timer = [], deque(), (inf, None)
-        self.detour_s = 0.0
+        self.detour_s, self._bundle_rows, self._others_s = 0.0, rows, others_s
         self._path_free_at, self._rows_s, self._sent = 0.0, [], Counter()
         super().__init__(scenario, model, Rules(), Policy)
         self.own, self.path = Process(self.rng), Process(self.rng)
@@ -87,11 +89,13 @@ class StarvedLayer(World):
         self.run(self.now + 3)
 
     def play(self, seconds):
-        self._sent, self._rows_s = Counter(), []
+        self._sent, self._rows_s, began_at = Counter(), [], self.now
+        self._chats.took.clear()
         self.run(self.now + seconds)
         rows = len(self._rows_s)
         sum_calls, hedges = self._sent["sums"] / rows, self._sent["hedges"] / rows
-        return Spell(sum_calls, hedges, np.mean(self._rows_s), max(self._rows_s))
+        per_s = [count / (self.now - began_at) for count in (rows, len(self._chats.took["check"]))]
+        return Spell(sum_calls, hedges, np.mean(self._rows_s), max(self._rows_s), *per_s)
 
     def run(self, until):
         while self.now < until:
@@ -134,9 +138,9 @@ class StarvedLayer(World):
 
         def on_answer():
             self._rows_s.append(self.now - asked_at)
-            self.at(self.now + OTHER_LAYERS_S * self.rng.uniform(0.5, 1.5), self._ask)
+            self.at(self.now + self._others_s * self.rng.uniform(0.5, 1.5), self._ask)
 
-        self._chats._ask(Priority.REPLY, 1, 0, on_answer)
+        self._chats._ask(Priority.REPLY, self._bundle_rows, 0, on_answer)
 
     def _charged(self, send):
         def charged(frame):
