@@ -110,3 +110,23 @@ def test_the_counted_time_of_calls_includes_the_dispatchers_own_lag(layer_of):
     layer.play(2)
     grown = {name: total - before[name] for name, total in layer.dispatcher.metrics().items()}
     assert grown["sum_call_seconds_total"] / grown["sum_calls_total"] >= np.mean(took_s)
+
+
+def test_a_dispatcher_with_too_little_cpu_goes_on_checking_and_keeps_rows_whole(layer_of):
+    layer = layer_of(sessions=1000, rows=3, others_s=2)
+    calm = layer.play(1)
+    layer.own.starvation = 0.9
+    starved = layer.play(10)
+    assert starved.sum_calls < 1.2 * calm.sum_calls
+    assert starved.checks_per_s > 0.5 * calm.checks_per_s
+    layer.own.starvation = 0
+    layer.play(2)
+    assert layer.play(1).row_s < 1.5 * calm.row_s
+
+
+def test_a_dispatcher_is_strained_by_bundles_that_do_not_say_when_they_were_sent(layer_of):
+    """Engines don't time those that they send again, and a starved process never seems to fill its core."""
+    layer = layer_of(sessions=300)
+    layer.own.starvation = 0.9
+    layer.play(4)
+    assert layer.dispatcher.metrics()["strain"] == 1

@@ -41,6 +41,7 @@ class Lag:
         self.read_until = inf  # What came before then has been read.
         self.unread_s = 0.0  # For so long, at most, this turn's frames have lain unread.
         self.grace_s = 0.0  # Every call may take so much longer before it is overdue.
+        self.most_replies = rules.most_rows_a_serve  # Rows that are placed between two looks at the sockets.
         self._carried_s = 0.0  # What carriers have lately added to a sum's time.
         self._rules, self._load = rules, load
         self._answers, self._pongs, self._path_pings = Shared(rules), Shared(rules), 0
@@ -92,3 +93,5 @@ class Lag:
         self._carried_s *= 1 - self._rules.behind_gain
         self._set_grace()
         self._path_pings = 2 * self._rules.alike_devices
+        most, least = self._rules.most_rows_a_serve, self._rules.replies_a_serve_behind
+        self.most_replies = round(most + self._load.behind * (least - most))

@@ -1,6 +1,6 @@
 """How loaded a dispatcher is: the one monitor of its cores, and of the frames that queue for it.
 
-It gives three levels, each from 0 to 1, and each rule against overload follows one of them.
+It gives four levels, each from 0 to 1, and each rule against overload follows one of them.
 """
 
 from array import array
@@ -41,7 +41,8 @@ class _Wait:
 class Load:
     def __init__(self, rules: Rules, cpu_clock: Callable[[], float] = float) -> None:
         self.crowding = 0.0  # Engines' frames queue in the network. Answers then wait for each other.
-        self.sharing = 0.0  # Or frames lie unread here. Rows then share calls.
+        self.behind = 0.0  # Frames lie unread here. Fewer rows are then placed at once.
+        self.sharing = 0.0  # Either of those. Rows then share calls.
         self.strain = 0.0  # They queue anywhere, or a core is filling. Batches and steps then grow.
         self.busy = 0.0  # The share of a core that it uses, or that its busiest child does.
         self.carriers_busy = self.porters_busy = 0.0
@@ -71,10 +72,11 @@ class Load:
         self.busy += elapsed_s / (elapsed_s + rules.round_s) * (share - self.busy)
         self._cpu_s, self._reviewed_at = cpu_s, now
         self.crowding = self._network.review(row_s)
-        self.sharing = max(self.crowding, self._unread.review(max(row_s, rules.least_unit_s)))
-        self.strain = max(
-            float(np.interp(self.busy, rules.straining_busy, (0, 1))), self._anywhere.review(row_s)
-        )
+        self.behind = self._unread.review(max(row_s, rules.least_unit_s))
+        self.sharing = max(self.crowding, self.behind)
+        filling = float(np.interp(self.busy, rules.straining_busy, (0, 1)))
+        # Bundles that are sent again have no times, and a standby may get only those.
+        self.strain = max(filling, self._anywhere.review(row_s), self.behind)
 
     def _add_trips(self, trips: Trips) -> None:
         rules = self._rules

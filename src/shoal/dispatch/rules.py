@@ -49,6 +49,7 @@ class Rules:
     passing_rows: int = 3  # For so many rows of shorter prompts, one of a long prompt goes along.
     passing_replies: int = 2  # For so many replies' rows, one of a prompt goes, though no holder is free.
     most_rows_a_serve: int = 128
+    replies_a_serve_behind: int = 32  # A burst fills the large holders, and splits rows among the small.
     most_passed_over: int = 32
     longest_queue_units: float = 4.0  # Past this, even replies wait at the dispatcher.
 

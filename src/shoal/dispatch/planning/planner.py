@@ -81,6 +81,7 @@ class Planner:
             policy.serve_new(now, self._prompts_may_go)
             if policy.pool.waiting_replies or policy.pool.waiting_prompts:
                 self.rows_wait = True
+                self._note_cut(policy)
                 self._waited[Wait.REPLY_SUMS].add(policy.pool.number)
                 self._waited[Wait.PROMPT_SUMS].add(policy.pool.number)
         self._with_new_rows.clear()
@@ -93,6 +94,8 @@ class Planner:
             self.queued_s += len(replies) * waited_s
             policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
             self.rows_wait |= bool(policy.pool.waiting_replies)
+            self._note_cut(policy)
+        replies_are_left = self.is_cut_short
         self.intake.before_deal()
         for policy, proofs, _ in self._waiting(Wait.ANY_PROOFS):
             if len(proofs):
@@ -102,16 +105,20 @@ class Planner:
             while policy.dealt:
                 now = yield
                 policy.send_dealt(now)
-        self._prompts_may_go = not self.intake.is_full
+        self._prompts_may_go = not (replies_are_left or self.intake.is_full)
         for policy, prompts, count in self._waiting_prompts():
-            pool, policy.is_cut_short = policy.pool, False
+            pool = policy.pool
             placed = (
                 len(prompts) - policy.serve_prompts(prompts, now) if self._prompts_may_go and count else 0
             )
             pool.waiting_prompts = count - placed
             self._keep_prompts_share(pool, prompts, placed, now)
-            self.is_cut_short |= policy.is_cut_short
+            self._note_cut(policy)
             self.rows_wait |= bool(pool.waiting_prompts)
+
+    def _note_cut(self, policy: Policy) -> None:
+        self.is_cut_short |= policy.is_cut_short
+        policy.is_cut_short = False
 
     def _keep_prompts_share(self, pool: Pool, prompts: Ints, placed: int, now: float) -> None:
         """Replies alone can keep every holder from being free. Then the first prompts go as replies do."""

@@ -27,7 +27,7 @@ class Policy:
         self.canaries = Canaries(pool, tables, rules)
         self.new_replies, self.new_prompts = array("q"), array("q")  # The rows of this tick.
         self.dealt: deque[tuple[Holder, bytes]] = deque()  # Batches of proofs that are about to be sent.
-        self.is_cut_short = False  # Prompts were left only to let the event loop turn.
+        self.is_cut_short = False  # Rows were left only to let the event loop turn.
 
     def serve_new(self, now: float, prompts_may_go: bool = True) -> None:
         """Rows that come together share calls. They leave at once, unless others already wait."""
@@ -43,6 +43,7 @@ class Policy:
     def serve_replies(self, rows: Slots, now: float) -> int:
         """Returns how many are left."""
         calls, placed = self.plan_replies(rows, NOBODY, now)
+        self.is_cut_short |= placed == self.caller.lag.most_replies < len(rows)
         self._send_sums(calls, REPLY, now)
         self.pool.rows_sent += placed
         return len(rows) - placed
@@ -51,7 +52,7 @@ class Policy:
         calls, placed = self.plan_prompts(rows, now)
         self._send_sums(calls, BATCH, now)
         self.pool.rows_sent += placed
-        self.is_cut_short = placed == self.rules.most_rows_a_serve < len(rows)
+        self.is_cut_short |= placed == self.rules.most_rows_a_serve < len(rows)
         return len(rows) - placed
 
     def deal(self, rows: Ints, now: float) -> None:
@@ -59,6 +60,7 @@ class Policy:
         # Large devices leave a standing queue to the small only while they have rows to sum. Otherwise a
         # long prompt's proofs would stay at its back, with devices idle.
         standing_share = 0.0 if pool.waiting_prompts else self.rules.standing_share
+        now = self.caller.lag.clock() or now  # Or all that were called in this turn would seem to be busy.
         batches = _kernels.deal(self.tables.bound, pool.bound, rows, standing_share, now)
         self.dealt.extend([(pool.ranking.holders[place], items) for place, items in batches])
 
@@ -97,7 +99,10 @@ class Policy:
         return bool(rows.unplaced[slots].any())
 
     def plan_replies(self, rows: Slots, avoided_seat: int, now: float) -> Plan:
-        return _kernels.cover(self.tables.bound, self.pool.bound, rows, len(rows), avoided_seat, now)
+        lag = self.caller.lag
+        return _kernels.cover(
+            self.tables.bound, self.pool.bound, rows, lag.most_replies, avoided_seat, lag.clock() or now
+        )
 
     def plan_prompts(self, rows: Slots, now: float) -> Plan:
         """Few rows are shared among more holders, since a call is computed whole before any of it is sent."""
