@@ -264,7 +264,7 @@ class Creditor(Honest):
 
     def on_close(self) -> None:
         if self._kept:
-            self._debt.unlink()
+            self._debt.unlink(missing_ok=True)  # The creditor and the migrant may share its name.
         super().on_close()
 
     @property

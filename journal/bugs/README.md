@@ -558,6 +558,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 ## Fleets
 
+- [A forwarded stream ended twice](a-forwarded-stream-ended-twice.md)
 - [A forgotten fleet returned without its model](a-forgotten-fleet-returned-without-its-model.md)
 - [A listed name got another model](a-listed-name-got-another-model.md)
 - [A live worker joined a trial](a-live-worker-joined-a-trial.md)

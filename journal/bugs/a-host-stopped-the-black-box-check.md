@@ -16,3 +16,5 @@ The judge takes only the recorder's own stalls off a request's time, though a fr
 The two lost runs fit this, but that can't be proved now. The 429 did not recur.
 
 **Not changed.** The limits stay. To tell such a failure from a bug, look for seconds of `stalled_ms` in the failed attempts, at several fronts at once.
+
+The run with fleets failed once too, with three quarters of its cores stolen for 15 s. That showed [a bug of the product](a-forwarded-stream-ended-twice.md), and no chatter got through to the cluster. So such a run is still worth reading.

@@ -220,7 +220,7 @@ async def _pass_back(
         if isinstance(outlet, EventStream):  # Only whole events go out, so that an error may follow.
             events, end, rest = (rest + data).rpartition(_EVENT_END)
             data = events + end
-            if b"\ndata: " in data:
+            if b"\ndata: " in b"\n" + data:
                 outlet.relayed = data
         elif isinstance(outlet, PaddedJson) and not outlet.has_begun:
             rest, data = (rest + data).lstrip(), b""

@@ -32,6 +32,7 @@ TURN_BYTES = 64 << 10  # Made in one turn of the loop.
 TEXT_PLACE = "\0"
 
 _HEADERS = {"Cache-Control": "no-cache", "X-Accel-Buffering": "no"}
+_ENDINGS = {"error", "message_stop", *(f"response.{end}" for end in ("completed", "incomplete", "failed"))}
 _encode = msgspec.json.Encoder().encode
 
 
@@ -204,6 +205,11 @@ def _event(event: Json) -> bytes:
     return b"%bdata: %b\n\n" % (name.encode(), _encode(event))
 
 
+def _is_ending(data: bytes) -> bool:
+    event = msgspec.json.decode(data) if data.startswith(b"{") else {}
+    return data == b"[DONE]" or "error" in event or event.get("type") in _ENDINGS
+
+
 class EventStream(OpenResponse):
     content_type = "text/event-stream"
     ticks_since_event = 0
@@ -234,7 +240,9 @@ class EventStream(OpenResponse):
 
     def _send_error(self, error: Json) -> None:
         """Among another fleet's numbered events, it repeats the number after which to go on."""
-        last = self.relayed.rpartition(b"\ndata: ")[2].partition(b"\n")[0]
+        last = (b"\n" + self.relayed).rpartition(b"\ndata: ")[2].partition(b"\n")[0]
+        if _is_ending(last):
+            return
         if b'"sequence_number"' in last and "type" not in error:
             number = msgspec.json.decode(last).get("sequence_number")
             error = {**error["error"], **error, "type": "error", "sequence_number": number}
