@@ -58,7 +58,7 @@ class Rules:
     short_ceiling: float = 2.0
     long_ceilings: tuple[float, ...] = 0.7, 0.8, 1.15  # Where each prompt is held for
     long_waits_s: tuple[float, ...] = 0.0, 7.0, 20.0  # so long. Without replies, the last holds at once.
-    felt_layers: int = 10  # With more, their load shows later, so beside replies they grow more slowly.
+    felt_layers: int = 20  # With more, their load shows later, so beside replies they grow more slowly.
     batch_ceiling: float = 0.55
     batch_growth: float = 0.25  # Beside chats it grows this much more slowly, so that their buffers keep up.
     draft_loads: tuple[float, ...] = 0.35, 0.8, 0.9, 0.98  # At which a pass has the most, two, one and none.
