@@ -327,6 +327,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Slow calls put a fleet on probation](slow-calls-put-a-fleet-on-probation.md)
 - [Work that was sent again lost its rank](work-sent-again-lost-its-rank.md)
 - [A dispatcher stayed avoided long after its starvation](a-starved-dispatcher-stayed-avoided.md)
+- [A dispatcher's long turns fed themselves](a-dispatchers-long-turns-fed-themselves.md)
 
 ## Publishing, rollouts and the market
 
