@@ -61,3 +61,18 @@ One pytest worker died without a trace, in the test that counts a tab's heartbea
 
 A test of retired slices had failed once for its author. Their three cases with clusters passed 32 times each, 20 of them on a single core.
 The likely cause is a front with an older map, which `666c27d7` mended. That is not confirmed.
+
+## The search for 0.4.1
+
+After [one more refusal](a-test-took-an-event-for-a-token.md), a model read the tests of real processes and real time that were new since 0.4.0, and ran these on five cores. None failed by chance.
+Each ran once, so a failure as rare as that one would have been missed.
+
+| Tests | Disturbance | Cases |
+|---|---|---|
+| Cluster lane, the files that had changed | Five at once | 135 |
+| Cluster lane, without upgrades, the bench and packaging | Tests paused | 344 |
+| Plain lane, the files that had changed | Tests paused | 1,609 |
+| After the changes for speed: their cluster tests | Five at once | 96 |
+| Their plain tests | Tests paused | 3,118, of which [five failed for a change of the product](../changed-tests.md#041-small-prompts-that-go-as-replies) |
+
+The black-box runs do [fail when the machine's host stops it](a-host-stopped-the-black-box-check.md).
