@@ -55,6 +55,23 @@ CASES = {
         {"v": 7, "w": "90210"},
         {"v": 100, "w": -3},
     ),
+    "one key's lengths": (
+        own({"anyOf": [TEXT | {"minLength": 5, "maxLength": 5}, SMALL]}),
+        {"v": "90210", "w": 7},
+    ),
+    "other keys": (
+        choice("a", id=INTEGER) | {"additionalProperties": {"anyOf": [ZIP, SMALL]}},
+        {"id": 90210, "v": "90210", "w": 7},
+    ),
+    "other keys' choices": (
+        {
+            "anyOf": [
+                choice(op) | {"additionalProperties": each} for op, each in [("a", TEXT), ("b", INTEGER)]
+            ]
+        },
+        {"v": "7"},
+        {"op": "b", "v": 7},
+    ),
     "one key's constants": (own({"enum": ["1", 2]}), {"v": "1", "w": 2}),
 }
 
@@ -112,6 +129,29 @@ def test_all_calls_of_a_reply_share_one_budget(toy, monkeypatch):  # noqa: F811
     calls = [("f", {"op": "a", "id": "a" * 50, "v": 7})] * 50
     assert split(model.resolved.markup, [model.calls(calls)])[2] == calls
     assert 0 < searches.call_count < 10
+
+
+@pytest.mark.parametrize("has_choices", [False, True])
+def test_formats_do_not_use_up_a_replys_budget(toy, has_choices):  # noqa: F811
+    rest = {"date-time": "2024-01-01T00:00:00Z", "email": "a@b.co", "uri": "https://e.org/a"}
+    fields = {key: TEXT | {"format": key} for key in rest}
+    fields["v"] = {"anyOf": [ZIP, INTEGER | {"multipleOf": 1000}]}  # No bound shows which it is.
+    schema = {"anyOf": [choice("a", **fields), choice("b")]} if has_choices else choice("a", **fields)
+    model, calls = Model(toy, "keyed", [tool("f", schema)]), [("f", {"op": "a", **rest, "v": "90210"})] * 50
+    assert split(model.resolved.markup, [model.calls(calls)])[2] == calls
+
+
+def test_a_mistake_at_another_key_does_not_change_a_values_type(toy):  # noqa: F811
+    schema = choice("a", to=TEXT | {"format": "email"}, v={"anyOf": [ZIP, SMALL]})
+    model, calls = Model(toy, "keyed", [tool("f", schema)]), [("f", {"op": "a", "to": "bob", "v": "90210"})]
+    assert model.reply(model.calls(calls))[2] == calls
+
+
+def test_without_a_budget_the_bounds_of_one_keys_numbers_decide(toy, monkeypatch):  # noqa: F811
+    model = Model(toy, "keyed", [tool("f", own({"anyOf": [ZIP, SMALL]}))])
+    monkeypatch.setattr("shoal.text.markup.REPLY_STEPS", 0)
+    calls = [("f", {"op": "a", "v": "90210", "w": 7})]
+    assert split(model.resolved.markup, [model.calls(calls)])[2] == calls
 
 
 def test_a_search_finds_what_pythons_does():

@@ -21,6 +21,7 @@ from shoal.process.logs import without_quotes
 from shoal.runtime.silence import silence_timeout
 from shoal.runtime.tracebacks import drop_locals
 from shoal.store.base import StoreAway
+from shoal.store.sound import is_damage
 from shoal.text.fields import MAX_BODY_BYTES, Json, RequestError
 
 log = logging.getLogger(__name__)
@@ -132,8 +133,9 @@ def as_api_error(failure: Exception) -> ApiError:
             return errors.unavailable("a file of the model is damaged, and awaits its repair")
         case BadInput():
             return ApiError(400, "bad_input", str(failure))
-        case StoreAway():
-            return ApiError(503, "store_away", f"The store is away: {failure}.")
+        case StoreAway():  # Its text may have a path, a host or a record's key.
+            log.warning("a request needed the store: %s", failure)
+            return errors.store_away(is_damage(failure))
         case web.HTTPError():
             return ApiError(failure.status, failure.reason.lower().replace(" ", "_"), f"{failure.reason}.")
         case ConnectionError():

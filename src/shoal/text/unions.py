@@ -1,10 +1,9 @@
 """Arguments between tags, if their tool has several choices, which give one key different types.
 
 Any later key may show which choice is meant. So such a value is read as a string until its call is whole.
-So is one whose key takes only some numbers, and strings of a pattern or of listed digits.
+So is one whose key takes only some numbers, and strings of a pattern, a length or listed digits.
 """
 
-import contextlib
 import json
 import re
 from collections import deque
@@ -31,6 +30,7 @@ class Choice(msgspec.Struct, frozen=True, omit_defaults=True):
     required: list[str] = []
     constants: dict[str, list[str]] = {}  # As JSON, for the keys that allow only those.
     ranges: dict[str, list[Range]] = {}  # For the keys whose numbers must lie in one of them.
+    listed: list[str] = []  # All choices' keys, if `OTHER_KEYS` is open.
 
 
 def settled(arguments: str, choices: list[Choice], tags: Tags, schema: str, rules: Rules) -> str:
@@ -44,10 +44,17 @@ def settled(arguments: str, choices: list[Choice], tags: Tags, schema: str, rule
         return arguments  # Its last check refuses it.
     readings = [(_read(members, choice, tags), choice) for choice in choices]
     readings.sort(key=lambda each: (_misses(*each), [*map(_kind, each[0].values())].count("string")))
-    best = readings[0][0]
-    if schema and any(each != members for each, _ in readings) and not _HUGE_EXPONENT.match(arguments):
-        with contextlib.suppress(TooIntricate, RecursionError):
-            best = _first_valid([each for each, _ in readings], members, Suiting(schema, rules)) or best
+    best, choice = readings[0]
+    open_keys = {key for each, _ in readings for key in members if each[key] != members[key]}
+    if open_keys and not _HUGE_EXPONENT.match(arguments):
+        try:
+            if not schema:
+                raise TooIntricate
+            suiting = Suiting(schema, rules, open_keys)
+            best = _first_valid([each for each, _ in readings], members, suiting) or best
+        except (TooIntricate, RecursionError):
+            outside = (key for key in open_keys if _is_outside(best[key], choice, key))
+            best = best | {key: members[key] for key in outside if "string" in _kinds(choice, key)}
     return arguments if best == members else _joined(best)
 
 
@@ -71,9 +78,10 @@ def _joined(members: dict[str, str]) -> str:
 
 
 def _read(members: dict[str, str], choice: Choice, tags: Tags) -> dict[str, str]:
+    others = members.keys() - choice.listed if OTHER_KEYS in choice.open_keys else ()
     return members | {
         key: _other(json.loads(members[key]), _kinds(choice, key), tags) or members[key]
-        for key in choice.open_keys
+        for key in (*choice.open_keys, *others)
         if key in members
     }
 
@@ -96,12 +104,13 @@ def _misses(members: dict[str, str], choice: Choice) -> tuple[int, int, int]:
     values = {key: _decode(members[key]) for key in choice.constants if key in members}
     wrong = sum(value not in map(json.loads, choice.constants[key]) for key, value in values.items())
     mistyped = sum(_kind(value) not in _kinds(choice, key) for key, value in members.items())
-    outside = sum(
-        not any(each.holds(Decimal(value)) for each in choice.ranges[key])
-        for key, value in members.items()
-        if key in choice.ranges and value[0] not in _KINDS
-    )
+    outside = sum(_is_outside(value, choice, key) for key, value in members.items())
     return wrong, mistyped + sum(key not in members for key in choice.required), outside
+
+
+def _is_outside(value: str, choice: Choice, key: str) -> bool:
+    ranges = choice.ranges.get(key if key in choice.kinds else OTHER_KEYS, [])
+    return bool(ranges) and value[0] not in _KINDS and not any(each.holds(Decimal(value)) for each in ranges)
 
 
 def _kinds(choice: Choice, key: str) -> tuple[str, ...]:

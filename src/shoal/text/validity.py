@@ -131,10 +131,16 @@ class Validity(Fields):
         if not isinstance(value, str):
             return True
         # A match is costly. It can tell something new only where it rules out one of several choices.
-        patterns = [part.pattern, f"^({FORMATS[part.format]})$" if part.format in FORMATS else None]
-        return _is_within(len(value), part.minLength, part.maxLength) and not any(
-            self._matches(each, value) is False for each in patterns if each and is_choice
+        return _is_within(len(value), part.minLength, part.maxLength) and not (
+            is_choice
+            and (
+                (part.pattern and self._matches(part.pattern, value) is False)
+                or (part.format in FORMATS and self._has_format(FORMATS[part.format], value) is False)
+            )
         )
+
+    def _has_format(self, pattern: str, text: str) -> bool | None:
+        return self._matches(f"^({pattern})$", text)
 
     def _numbers_of(self, part: Keywords) -> tuple[Range, Fraction | None]:
         if id(part) not in self._numbers:  # `_known` keeps each part alive.

@@ -4,8 +4,12 @@ import contextlib
 import sqlite3
 import time
 
+import pytest
+
+from shoal.front.http import as_api_error
 from shoal.front.ids import checkpoints
 from shoal.front.ids.answers import ANSWER_KEPT_S
+from shoal.store.base import StoreAway
 from tests.front.scripted import Rig, chat
 
 
@@ -28,3 +32,12 @@ async def test_old_answers_behind_a_damaged_one_are_deleted(rig: Rig):
     await add_damaged(rig, damaged := "answer/000000000001/a")
     await rig.fronts[0]._answers.sweep(time.time() + 2 * ANSWER_KEPT_S, 2 * ANSWER_KEPT_S)
     assert not await rig.store.real.scan("answer/", damaged)
+
+
+async def test_only_the_log_shows_where_the_damage_is(rig: Rig, caplog):
+    await add_damaged(rig, key := "jobs/part/ada")
+    with pytest.raises(StoreAway, match=key) as failure:
+        await rig.store.real.get(key)
+    shown = str(as_api_error(failure.value))
+    assert "shoal store repair" in shown and key not in shown and str(rig.folder) not in shown
+    assert key in caplog.text

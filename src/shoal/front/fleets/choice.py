@@ -12,6 +12,7 @@ from shoal.store.fleets import MAIN
 from shoal.text.body import CLOSED, version_in
 
 TRIED_IN_A_FLEET = 2
+_VERSION_CHARACTERS = 12
 
 
 class Wish(NamedTuple):
@@ -30,6 +31,14 @@ class Listing(NamedTuple):
     has_closed: bool = False
 
 
+class Stranger(NamedTuple):
+    """A fleet that served another model when a job was accepted. A swap of names does not change that."""
+
+    fleet: str
+    model: str
+    version: str  # Its beginning.
+
+
 class Home(NamedTuple):
     """The fleet for which a job was accepted, as it was then. The job may outlast it."""
 
@@ -40,6 +49,7 @@ class Home(NamedTuple):
     caller: str = ""  # The coordinator that forwarded the job.
     version: str = ""  # That the fleet served. It is this model under any name. Not said before 0.4.1.
     keeps_version: bool = False  # Some line of the batch names it, so it must not retire.
+    strangers: tuple[Stranger, ...] = ()
 
     @property
     def kept_version(self) -> str:
@@ -70,6 +80,14 @@ def listing_of(fleets: Sequence[Fleet]) -> Listing:
     return Listing(tuple(dict.fromkeys(fleet.model for fleet in fleets if fleet.model)), has_closed)
 
 
+def strangers_to(model: str, fleets: Iterable[Fleet]) -> tuple[Stranger, ...]:
+    return tuple(
+        Stranger(each.name, each.model, each.serving[:_VERSION_CHARACTERS])
+        for each in fleets
+        if each.serving and each.model != model
+    )
+
+
 def read_wish(given: str, must_be_closed: bool, listing: Listing) -> Wish:
     given = given.strip()
     insists = given.casefold().endswith(CLOSED)
@@ -98,6 +116,10 @@ def for_new(wish: Wish, fleets: Iterable[Fleet]) -> list[Fleet]:
         able = [fleet for fleet in allowed if (fleet.serving or "").startswith(wish.version)]
     else:
         able = [fleet for fleet in allowed if fleet.model == (wish.model or default_model(allowed))]
+    return _open_first(able)
+
+
+def _open_first(able: list[Fleet]) -> list[Fleet]:
     return [fleet for fleet in able if not fleet.is_closed] or able
 
 
@@ -147,13 +169,21 @@ def for_device(device: str, own: str, fleets: Sequence[Fleet], may_be_invited: b
 
 
 def is_like(home: Home, fleet: Fleet, fleets: Sequence[Fleet]) -> bool:
-    """A fleet that has changed only its model's name still has that model. So have its twins."""
+    """A fleet that has changed only its model's name still has that model. So have its twins.
+
+    One that has only taken that name has not.
+    """
     if home.model:
-        has_its_version = fleet.serving == home.version and any(
-            (each.name, each.model, each.serving) == (home.fleet, fleet.model, home.version)
-            for each in fleets
+        unchanged = (each for each in fleets if (each.name, each.serving) == (home.fleet, home.version))
+        name_now = next((each.model for each in unchanged), home.model)
+        if fleet.is_closed != home.is_closed:
+            return False
+        if fleet.serving == home.version:
+            return fleet.model in (home.model, name_now)
+        return fleet.model == home.model == name_now and not any(
+            each.fleet == fleet.name and (fleet.serving or "").startswith(each.version)
+            for each in home.strangers
         )
-        return fleet.is_closed == home.is_closed and (fleet.model == home.model or has_its_version)
     # A job from before there were fleets names no model, and its fleet may have got a name since.
     model = next((each.model for each in fleets if each.name == home.fleet), default_model(fleets))
     return bool(model) and fleet.model == model and (fleet.is_closed or not home.is_closed)
@@ -168,7 +198,7 @@ def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None
     own = next((fleet for fleet in fleets if fleet.name == home.fleet), None)
     if version:
         able = for_retry(Wish(is_closed=home.is_closed), version, fleets)
-        able += [own] if own and own.has(version) else []
+        able = _open_first(able) + [each for each in able if each is own]
     else:
         able = [fleet for fleet in fleets if is_like(home, fleet, fleets)]
 

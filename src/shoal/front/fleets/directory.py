@@ -15,6 +15,12 @@ from shoal.store.turns import Turns
 from shoal.text.fields import RequestError, TooLong
 
 
+def _another_model(served: str, wish: Wish) -> errors.ApiError:
+    return errors.model_not_found(
+        f"A job runs in one fleet, and this one's serves {served}, not {wish.model}."
+    )
+
+
 class Fleets:
     def __init__(self, role: Role, store: Store) -> None:
         self.own = role.settings.fleet
@@ -67,13 +73,14 @@ class Fleets:
         """The last word, whatever has led the request here. A job, which has a `home`, is not forwarded."""
         if wish.is_unlisted:
             raise errors.model_not_found("No such model is served: see /v1/models.")
-        if wish.model not in ("", self.name_of(model), home and self._accepted_as(model, home)):
+        accepted_as = self._accepted_as(model, home) if home else ""
+        if home and accepted_as and any(each.model == wish.model for each in home.strangers):
+            raise _another_model(accepted_as, wish)
+        if wish.model not in ("", self.name_of(model), accepted_as):
             if home and self._card.model != wish.model:
                 if wish.model == home.model:
                     self._wait_for(self._alike(home))
-                raise errors.model_not_found(
-                    f"A job runs in one fleet, and this one's serves {self.name_of(model)}, not {wish.model}."
-                )
+                raise _another_model(self.name_of(model), wish)
             if others := [each for each in choice.for_new(wish, self.all) if each.name != self.own]:
                 raise errors.Elsewhere(others[0].serving or "", f"This fleet does not serve {wish.model}.")
             raise errors.unavailable(f"its fleet does not serve {wish.model} now")
@@ -85,7 +92,11 @@ class Fleets:
     ) -> None:
         """Two models may have one version. A name that is no longer listed may have been a closed model's."""
         name, is_closed = self.name_of(model), self._role.settings.closed
-        if wish.is_unlisted:
+        if self.began_closed(id_record):
+            if is_closed:
+                return
+            wish = Wish(is_closed=True, is_unlisted=True)
+        elif wish.is_unlisted:
             is_own = not taken_as or choice.read_wish(taken_as, False, Listing((name,))).model
             if is_closed or is_own or id_record.was_open:
                 return
@@ -96,6 +107,11 @@ class Fleets:
                 raise errors.Elsewhere(model.version, f"The id's model is at the fleet {each.name}.")
         if not id_record.was_open:
             raise errors.version_gone(model.version)
+
+    def began_closed(self, id_record: IdempotencyRecord) -> bool:
+        """An id of 0.4.0 does not say so, but it may have a name that only closed fleets serve."""
+        named = [each.is_closed for each in self.all if each.model and each.model == id_record.model_name]
+        return id_record.is_closed or (not id_record.was_open and bool(named) and all(named))
 
     async def check_not_elsewhere(self, version: str) -> None:
         """Before a version that this fleet lacks is called gone."""
@@ -151,7 +167,8 @@ class Fleets:
         if wish.model and wish.model not in listing.models:
             listing = listing._replace(models=(wish.model, *listing.models))
         own = self._card
-        return Home(self.own, own.model, self._role.settings.closed, listing, caller, own.serving or "")
+        home = Home(self.own, own.model, self._role.settings.closed, listing, caller, own.serving or "")
+        return home._replace(strangers=choice.strangers_to(own.model, self.all))
 
     def longest_like(self, home: Home, wish: Wish) -> Home:
         """For a batch, whose lines are yet to be read. Another stands in while that fleet can't run it."""

@@ -74,6 +74,7 @@ class Runner:
         self.clock, self._storage, self._send = clock, storage, tell
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
         self._coming: dict[Name, QueueEntry] = {}  # Those that this front is storing.
+        self._lent: list[QueueEntry] = []  # This fleet's jobs that another ran at the last scan.
         self.withdrawals = Withdrawals(storage, self.retire)
         self._will_tell = self._has_stopped = False
         storage.recall, storage.is_before = self.recall, clock.is_before
@@ -86,7 +87,7 @@ class Runner:
         """Those that jobs may yet run on. The queue entry of one that can't be read outlasts its deadline."""
         return {
             version
-            for queue_entry in self.roster.queue_entries.values()
+            for queue_entry in (*self.roster.queue_entries.values(), *self._lent)
             if (version := queue_entry.version or queue_entry.home.kept_version)
             and self._may_run(queue_entry)
         }
@@ -262,7 +263,7 @@ class Runner:
         while True:
             if self.roster.begin_scan(time.monotonic()):
                 try:
-                    self.roster.end_scan(filter(self._is_for_this_fleet, await self._storage.queue_entries()))
+                    self._end_scan(await self._storage.queue_entries())
                     for name in set(self._progress) - set(self.roster.queue_entries):
                         self._notice(name)
                 except StoreAway:
@@ -273,6 +274,12 @@ class Runner:
         tasks, self.obstacle, self._has_stopped = list(self.tasks.values()), lambda: cause, True
         self.tick()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _end_scan(self, stored: list[QueueEntry]) -> None:
+        """A job that has moved may come back, and then needs its version."""
+        self.roster.end_scan(filter(self._is_for_this_fleet, stored))
+        own = (each for each in stored if each.home.fleet == self.fleets.own)
+        self._lent = [each for each in own if not self._is_for_this_fleet(each)]
 
     def _is_for_this_fleet(self, job: QueueEntry) -> bool:
         is_overdue = job.ends_s < self.clock.earliest()

@@ -67,11 +67,11 @@ class _Keys(Document):
         open_keys = []
         for key in keys:
             self._rules.spend(len(cases) // _KEYS_A_STEP)
-            listing = [case for case, own in zip(cases, listed, strict=True) if key in own]
-            allowed = [self._kinds(case, key) for case in listing or cases]
+            listing = [case for case, own in zip(cases, listed, strict=True) if key in own] or cases
+            allowed = [self._kinds(case, key) for case in listing]
             met = {kind for each in allowed for kind in each}
             differs = any("string" in each and met != set(each) for each in allowed)
-            if may_wait and listing and (differs or self._bounds_decide(listing, key, met)):
+            if may_wait and (differs or self._bounds_decide(listing, key, met)):
                 found[key] = "string", UNSETTLED
                 open_keys.append(key)
             elif met and not is_strict and "string" not in met:
@@ -79,7 +79,8 @@ class _Keys(Document):
             else:
                 found[key] = tuple(kind for kind in ANY if kind in met) or ANY
         pairs = zip(cases, listed, strict=True) if open_keys else []
-        return Types(found, [self._choice(case, [*own, OTHER_KEYS], open_keys) for case, own in pairs])
+        named = list(keys) if OTHER_KEYS in open_keys else []
+        return Types(found, [self._choice(case, [*own, OTHER_KEYS], open_keys, named) for case, own in pairs])
 
     def _bounds_decide(self, cases: list[Case], key: str, met: set[str]) -> bool:
         """Whether some digits may be no number that the key takes, and yet a string."""
@@ -88,7 +89,7 @@ class _Keys(Document):
         values = [each for case in cases for each in self._values(case, key)]
         return any(map(_may_ask_for_digits, values)) and not any(map(_takes_any_number, values))
 
-    def _choice(self, case: Case, keys: list[str], open_keys: list[str]) -> Choice:
+    def _choice(self, case: Case, keys: list[str], open_keys: list[str], listed: list[str]) -> Choice:
         values = {key: self._values(case, key) for key in keys}
         named = {key: list(map(constants, values[key])) for key in keys}
         ranges = {key: [range_of(each) for each in values[key] if "integer" in kinds(each)] for key in keys}
@@ -103,6 +104,7 @@ class _Keys(Document):
                 if lists and None not in lists
             },
             {key: each for key, each in ranges.items() if each and Range(None, None) not in each},
+            listed,
         )
 
     def _spelled(self, constant: object) -> str:
@@ -136,7 +138,8 @@ class _Keys(Document):
 def _may_ask_for_digits(case: Case) -> bool:
     """Beside free text, a number out of bounds is likelier the model's mistake than a string."""
     if (listed := constants(case)) is None:
-        return "string" in kinds(case) and any(each.pattern for each in case)
+        is_narrow = any(each.pattern or each.minLength > 1 or each.maxLength is not None for each in case)
+        return "string" in kinds(case) and is_narrow
     return any(isinstance(each, str) and _DIGITS.match(each) for each in listed.values())
 
 
