@@ -37,6 +37,16 @@ Two more had 20 minutes for the fixes that those finds led to.
 Four were left open: [a stale twin](bugs/a-stale-twin-lost-credit.md), [a pause that came back](bugs/a-gap-brought-back-a-pause.md), [a longest fleet without devices](bugs/a-batch-went-to-a-fleet-too-short-for-it.md) and [a renamed model](bugs/a-job-for-the-default-model-got-its-successor.md).
 The fifth is [mended](bugs/a-misspelled-first-line-opened-a-batch.md), and that fix has had no tester.
 
+## A tester of the fixes for names, stalls and postcodes
+
+A model-run tester tried the later fixes with real processes, and found seven bugs. Their fixes have had no tester, but its scripts were run again.
+
+- **Fleets:** [a closed fleet's reply at open devices](bugs/a-closed-reply-went-on-under-another-name.md), [swapped names](bugs/swapped-names-swapped-answers.md), [a kept version that retired](bugs/a-stall-retired-a-kept-version.md), [a false 409](bugs/a-signed-id-got-a-false-409.md) and [jobs that a stalled fleet bound](bugs/a-stalled-fleet-bound-jobs.md).
+- **Others:** [a postcode beside formats](bugs/formats-spent-a-replys-budget.md), and [a 503 with the store's path](bugs/a-503-showed-the-stores-path.md).
+- **What held:** jobs while a fleet's devices came and went, a repair of a stale twin with a gap in the WAL, and a full disk.
+- **Its lead,** that an open fleet's begun job could move to a closed one, was right, and is mended.
+- **Changed tests:** it found none laxer.
+
 ## Leads that nobody followed
 
 - By reading, a batch is refused while its model's longest fleet is paused or cut off from the store, though the called fleet could run it.

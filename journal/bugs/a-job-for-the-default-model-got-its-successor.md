@@ -25,6 +25,6 @@ An idempotency record says whether its fleet was closed, and so does one bit of 
 | Compare the manifests' names | All toys have one, and so may two fine-tunes |
 | Any fleet with the version stands in | Two names for the same weights may be meant to keep requests apart |
 
-**What is left.** A job fails if both the name and the version have changed, since nothing tells that from a successor. Jobs and ids of 0.4.0 have neither new fact, and keep the stricter rules. A signed id does not say its name, so it gets 409 if a twin with another version keeps the old name.
+**What is left.** A job fails if both the name and the version have changed, since nothing tells that from a successor. Jobs and ids of 0.4.0 have neither new fact, and keep the stricter rules. The first has a test in `tests/open/test_names.py`. Signed ids have [since got their names](a-signed-id-got-a-false-409.md).
 
 **Its tests.** `tests/front/fleets/test_renaming.py`, and `tests/cluster/test_moving_jobs.py` with real processes.

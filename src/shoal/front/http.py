@@ -134,7 +134,7 @@ def as_api_error(failure: Exception) -> ApiError:
         case BadInput():
             return ApiError(400, "bad_input", str(failure))
         case StoreAway():  # Its text may have a path, a host or a record's key.
-            log.warning("a request needed the store: %s", failure)
+            log.warning("a request needed the store: %s", str(failure))
             return errors.store_away(is_damage(failure))
         case web.HTTPError():
             return ApiError(failure.status, failure.reason.lower().replace(" ", "_"), f"{failure.reason}.")

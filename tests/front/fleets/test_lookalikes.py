@@ -43,13 +43,14 @@ async def test_a_closed_fleets_reply_stays_there_however_its_retry_names_the_mod
     assert rig.chats_at() == ["c1"] * (status == 200)
 
 
-async def test_so_does_one_that_0_4_0_began_under_a_given_id(rig, monkeypatch):
+@pytest.mark.parametrize("id", ["given", None])
+async def test_so_does_one_that_0_4_0_began(rig, monkeypatch, id):
     await rig.arrange(*SAME_WEIGHTS)  # So that its record does not say that it was closed.
     with monkeypatch.context() as earlier:
         earlier.setattr("shoal.front.requests.admission.REPLY_REVISION", 9)
-        await break_off(rig, chat(model="secret"), "id", 1)
+        id = await break_off(rig, chat(model="secret"), id, 1)
     await rig.arrange(*SAME_WEIGHTS, closed=[1])
-    assert (await rig.ask(chat(model=""), "id"))[0] == 200 and rig.chats_at() == ["c1"]
+    assert (await rig.ask(chat(model=""), id))[0] == 200 and rig.chats_at() == ["c1"]
 
 
 async def test_so_does_one_that_is_retried_as_a_job(rig):
@@ -96,11 +97,12 @@ async def test_after_a_swap_of_names_a_line_for_the_other_model_is_still_refused
 
 
 @pytest.mark.parametrize("id", ["given", None])
-async def test_after_a_swap_of_names_a_retry_keeps_the_name_that_it_had(rig, id):
+@pytest.mark.parametrize("name", ["near", ""])
+async def test_after_a_swap_of_names_a_retry_keeps_the_name_that_it_had(rig, id, name):
     id = await break_off(rig, chat(model="near"), id, 0)
     await rig.arrange(("org/far", 0), ("near", 1))
     assert await code_of(rig, chat(model="org/far"), id) == (409, "id_reused")
-    status, answer = await rig.ask(chat(model="near"), id)
+    status, answer = await rig.ask(chat(model=name), id)
     assert (status, answer.get("model"), rig.chats_at()) == (200, "near", ["c0"])
 
 

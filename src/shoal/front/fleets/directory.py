@@ -92,13 +92,15 @@ class Fleets:
     ) -> None:
         """Two models may have one version. A name that is no longer listed may have been a closed model's."""
         name, is_closed = self.name_of(model), self._role.settings.closed
-        if self.began_closed(id_record):
+        is_own = choice.read_wish(taken_as, False, Listing((name,))).model
+        is_unknown = not (id_record.was_open or is_own or wish.model or is_job)  # Only an id of 0.4.0.
+        closed_ones = choice.for_retry(Wish(is_closed=True), model.version, self.all)
+        if self.began_closed(id_record) or (is_unknown and closed_ones):
             if is_closed:
                 return
             wish = Wish(is_closed=True, is_unlisted=True)
         elif wish.is_unlisted:
-            is_own = not taken_as or choice.read_wish(taken_as, False, Listing((name,))).model
-            if is_closed or is_own or id_record.was_open:
+            if is_closed or is_own or not taken_as or id_record.was_open:
                 return
         elif is_job or wish.model in ("", name):
             return
