@@ -1,4 +1,7 @@
-"""Jobs wait in two fleets without devices. One is renamed as the other's twin, and gets its device back."""
+"""Jobs wait in two fleets without devices. One takes the other's name, and gets its device back.
+
+They have the same weights, since a name alone does not make a fleet the twin for a waiting job.
+"""
 
 import asyncio
 import json
@@ -22,7 +25,7 @@ async def new_batch(client, body):
 
 
 async def test_batches_outlast_a_new_name_and_leave_a_fleet_without_devices(up, tmp_path):
-    toys = [make_toy(tmp_path / name, seed=seed, layers=2).files.parent for seed, name in enumerate("ab")]
+    toys = [make_toy(tmp_path / name, seed=1, layers=2).files.parent for name in "ab"]
     cluster, body = up("--workers", 1, "--model", toys[0], "--model", toys[1]), chat_body(1)
     for worker in cluster.workers:
         await cluster.kill(worker)

@@ -133,9 +133,11 @@ def as_api_error(failure: Exception) -> ApiError:
             return errors.unavailable("a file of the model is damaged, and awaits its repair")
         case BadInput():
             return ApiError(400, "bad_input", str(failure))
-        case StoreAway():  # Its text may have a path, a host or a record's key.
-            log.warning("a request needed the store: %s", str(failure))
+        case StoreAway() if is_damage(failure) or failure.__cause__:  # It may quote a path, a host or a key.
+            log.info("a request needed the store: %s", str(failure))
             return errors.store_away(is_damage(failure))
+        case StoreAway():
+            return ApiError(503, "store_away", f"The store is away: {failure}.")
         case web.HTTPError():
             return ApiError(failure.status, failure.reason.lower().replace(" ", "_"), f"{failure.reason}.")
         case ConnectionError():

@@ -35,6 +35,7 @@ async def test_old_answers_behind_a_damaged_one_are_deleted(rig: Rig):
 
 
 async def test_only_the_log_shows_where_the_damage_is(rig: Rig, caplog):
+    caplog.set_level("INFO")
     await add_damaged(rig, key := "jobs/part/ada")
     with pytest.raises(StoreAway, match=key) as failure:
         await rig.store.real.get(key)
