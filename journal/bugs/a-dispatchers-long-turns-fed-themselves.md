@@ -47,7 +47,7 @@ These are in virtual time, with the real ticker and 333 emulated devices (`tests
 | 32 rows only in a turn that follows a long one | 2 | 2.5 | 268 | 262 | 518 |
 | The fix | 2 | 1.3 | 410 | 405 | 387 |
 
-Planning replies by the clock gained nothing here. With spells of 50 and 100 ms it gave a fifth more checks. Always placing 32 does as well as the fix, but would cut the turns of a large dispatcher that keeps up.
+Planning replies by the clock gained nothing here. With spells of 50 and 100 ms it gave 9 to 24% more checks. Always placing 32 does as well as the fix, but would cut the turns of a large dispatcher that keeps up.
 
 It is a cliff, and needs no pauses. With 1,500 bundles a second on an evenly slower core:
 
@@ -66,7 +66,7 @@ With real processes on four shared cores, one layer had 400 emulated devices and
 
 ## Wrong guesses, and what is left
 
-We first suspected that engines sent and dropped the same bundles in a loop. They don't: a bundle goes to the standby at most twice.
+We first suspected that engines sent and dropped the same bundles in a loop. By their code, a bundle goes to the standby at most twice while the links last.
 But while both dispatchers are starved, a third or more of what they are sent is still such copies. Taking those back when the primary is heard again could make the loop that we suspected, so we left them.
 
 Some new chats still wait out the whole starvation. We did not trace whether the engine or the dispatcher holds them. The fix has not run on two starved VMs at full size.
