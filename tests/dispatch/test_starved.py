@@ -7,6 +7,7 @@ import pytest
 
 from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire import frames
+from shoal.wire.row_messages import Priority
 from tests.dispatch.starved import StarvedLayer
 
 
@@ -130,3 +131,12 @@ def test_a_dispatcher_is_strained_by_bundles_that_do_not_say_when_they_were_sent
     layer.own.starvation = 0.9
     layer.play(4)
     assert layer.dispatcher.metrics()["strain"] == 1
+
+
+def test_a_burst_of_replies_is_placed_however_long_other_work_takes(layer_of):
+    layer, answers = layer_of(sessions=0), []
+    layer.dispatcher.work = lambda now: False
+    for _ in range(60):
+        layer._chats._ask(Priority.REPLY, 3, 0, lambda: answers.append(layer.now))
+    layer.run(layer.now + 1)
+    assert len(answers) == 60

@@ -30,7 +30,7 @@ class Planner:
         self.queued_s = 0.0  # How long replies' rows have waited for holders, in all.
         self._tables, self._rules, self._make_policy = tables, rules, make_policy
         self._with_new_rows: dict[Policy, None] = {}
-        self._opened, self._prompts_may_go = 0, True
+        self._opened, self._prompts_may_go, self._replies_are_left = 0, True, False
         self._waited = {wait: set[int]() for wait in Wait}  # Pools' numbers.
         self._closed: list[Pool] = []  # Their holders are leaving.
         self.served_at = 0.0
@@ -75,27 +75,25 @@ class Planner:
                 self.rows_wait |= policy.place_again(call, now)
 
     def serve_new(self, now: float) -> None:
-        if not self._with_new_rows:
-            return
+        """Replies that were cut short go on at each tick. A round of all other work can take many."""
+        were_left = self._replies_are_left
         for policy in self._with_new_rows:
             policy.serve_new(now, self._prompts_may_go)
+            self._replies_are_left |= policy.is_cut_short and bool(policy.pool.waiting_replies)
             if policy.pool.waiting_replies or policy.pool.waiting_prompts:
                 self.rows_wait = True
                 self._note_cut(policy)
                 self._waited[Wait.REPLY_SUMS].add(policy.pool.number)
                 self._waited[Wait.PROMPT_SUMS].add(policy.pool.number)
         self._with_new_rows.clear()
+        if were_left:
+            self._serve_replies(now)
 
     def serve_waiting(self, now: float) -> Parts:
         """A row's masks say what it waits for, so no queue is kept."""
         waited_s, self.served_at = min(now - self.served_at, self._rules.review_s), now
         self.rows_wait = self.is_cut_short = False
-        for policy, replies, _ in self._waiting(Wait.REPLY_SUMS):
-            self.queued_s += len(replies) * waited_s
-            policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
-            self.rows_wait |= bool(policy.pool.waiting_replies)
-            self._note_cut(policy)
-        replies_are_left = self.is_cut_short
+        self.queued_s += self._serve_replies(now) * waited_s
         self.intake.before_deal()
         for policy, proofs, _ in self._waiting(Wait.ANY_PROOFS):
             if len(proofs):
@@ -105,7 +103,7 @@ class Planner:
             while policy.dealt:
                 now = yield
                 policy.send_dealt(now)
-        self._prompts_may_go = not (replies_are_left or self.intake.is_full)
+        self._prompts_may_go = not (self._replies_are_left or self.intake.is_full)
         for policy, prompts, count in self._waiting_prompts():
             pool = policy.pool
             placed = (
@@ -115,6 +113,17 @@ class Planner:
             self._keep_prompts_share(pool, prompts, placed, now)
             self._note_cut(policy)
             self.rows_wait |= bool(pool.waiting_prompts)
+
+    def _serve_replies(self, now: float) -> int:
+        """Returns how many rows had waited."""
+        self._replies_are_left, count = False, 0
+        for policy, replies, _ in self._waiting(Wait.REPLY_SUMS):
+            count += len(replies)
+            policy.pool.waiting_replies = len(replies) and policy.serve_replies(replies, now)
+            self.rows_wait |= bool(policy.pool.waiting_replies)
+            self._replies_are_left |= policy.is_cut_short
+            self._note_cut(policy)
+        return count
 
     def _note_cut(self, policy: Policy) -> None:
         self.is_cut_short |= policy.is_cut_short
