@@ -17,6 +17,7 @@ from tests.promises.toys import Reply
 
 DECODE_S = 0.2
 CALM_GAP_S = DECODE_S * (1 + Rules().least_stretch)
+DRAFTED_PASS_S = 1.225 * DECODE_S  # With the margin for drafts that fail.
 
 
 def release_at(cadence, sampled_at, last_released_at, timing=None):
@@ -179,8 +180,7 @@ def test_a_reply_whose_drafts_do_far_worse_than_the_others_has_its_own_pace():
             cadence.add_decode(SimpleNamespace(timing=timing), DECODE_S, burst, 0)
         cadence.lags.add(0.5, 0)
     cadence.review(0)
-    assert release_at(cadence, 7.0, 7.0, unlucky) - 7.0 == pytest.approx(3 * cadence.pace_s, rel=0.02)
-    assert CALM_GAP_S <= 3 * cadence.pace_s < 1.3 * DECODE_S
+    assert release_at(cadence, 7.0, 7.0, unlucky) - 7.0 == pytest.approx(DRAFTED_PASS_S, rel=0.02)
 
 
 def test_a_reply_that_came_to_a_fresh_engine_is_not_taken_for_one_whose_drafts_fail():
@@ -189,9 +189,8 @@ def test_a_reply_that_came_to_a_fresh_engine_is_not_taken_for_one_whose_drafts_f
         cadence.add_decode(SimpleNamespace(timing=timing), DECODE_S, 3, 0)
         cadence.lags.add(0.5, 0)
     cadence.review(0)
-    assert release_at(cadence, 7.0, 7.0, early) - 7.0 == pytest.approx(cadence.pace_s)
-    assert release_at(cadence, 7.0, 7.0) - 7.0 == pytest.approx(cadence.pace_s)
-    assert cadence.pace_s < DECODE_S / 2
+    assert release_at(cadence, 7.0, 7.0, early) == pytest.approx(release_at(cadence, 7.0, 7.0))
+    assert release_at(cadence, 7.0, 7.0) - 7.0 == pytest.approx(DRAFTED_PASS_S / 3, rel=0.01)
 
 
 def test_a_reply_that_is_all_checked_empties_a_buffer_of_eight_tokens_within_a_decode():
