@@ -5,6 +5,8 @@ from functools import partial
 import numpy as np
 import pytest
 
+from shoal.dispatch.load import Load
+from shoal.dispatch.rules import Rules
 from shoal.model.experts.work import HEADER, SUMS
 from shoal.wire import frames
 from shoal.wire.row_messages import Priority
@@ -140,3 +142,12 @@ def test_a_burst_of_replies_is_placed_however_long_other_work_takes(layer_of):
         layer._chats._ask(Priority.REPLY, 3, 0, lambda: answers.append(layer.now))
     layer.run(layer.now + 1)
     assert len(answers) == 60
+
+
+@pytest.mark.parametrize("row_s", [0.01, 0.5])
+def test_frames_that_lie_unread_strain_a_dispatcher_however_slow_its_devices_seem(row_s):
+    load = Load(Rules())
+    for review in range(50):
+        load.on_late(100, 0.25)
+        load.review([], row_s, 0.2 * review)
+    assert load.behind == load.strain == 1

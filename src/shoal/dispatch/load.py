@@ -72,7 +72,9 @@ class Load:
         self.busy += elapsed_s / (elapsed_s + rules.round_s) * (share - self.busy)
         self._cpu_s, self._reviewed_at = cpu_s, now
         self.crowding = self._network.review(row_s)
-        self.behind = self._unread.review(max(row_s, rules.least_unit_s))
+        # No wait counts for over `longest_lag_s`, so slow devices would put the level out of reach.
+        slowest_row_s = rules.longest_lag_s / (4 * rules.behind_rows)
+        self.behind = self._unread.review(min(max(row_s, rules.least_unit_s), slowest_row_s))
         self.sharing = max(self.crowding, self.behind)
         filling = float(np.interp(self.busy, rules.straining_busy, (0, 1)))
         # Bundles that are sent again have no times, and a standby may get only those.
