@@ -76,3 +76,22 @@ A tester who had not written the change read each. All are as strict as before, 
 | `fleets/test_decisions`: an unlisted name is refused | Its batch's line now passes for a later one, since a first one gets the batch refused. [A later reader](changed-tests.md#041-three-late-edits) found it as strict |
 | `jobs/conftest`: fronts have heard each other's clocks | Most tests of jobs skip a front's first seconds, in which a job can wait 3 s for the others' clocks |
 | `test_lone_clock`: an old process ends no new job | Its trigger went with the code that could fail it |
+
+## The tester of the changes for speed
+
+A model-run tester tried `b350c3c6` for under half an hour, and found nothing.
+
+- A recorded run with 11 faults, two publishes and about 10,900 calls with early sums kept all 118 checks.
+- Fourteen kinds of lying or malformed early sums, and workers that were killed or paused midway, gave no wrong reply in 848 attempts.
+- 0.4.0's worker served a new coordinator, and new workers served 0.4.0's.
+- 140 workers went through narrow and wide models in turn, and a killed dispatcher. All 853 replies were right.
+
+It read the changed tests. Two of `test_cadence` had come to compare the pace with itself, and are pinned again. One there allows 2% where it was exact. The others are as strict.
+
+Its leads:
+
+- A worker's limit of 4,096 unsent frames now counts rows, and early sums of calls that were given up cost a point each. Either might disconnect an honest slow worker.
+- Early sums don't count toward a device's hoard, and stay after a decline.
+- Keep-alives count ticks, so an idle dialler whose loop takes over a second a turn might be dropped.
+- A bundle that is sent again seems to charge its whole wait to the standby's route.
+- Once, an honest worker whose network was on probation showed no credit for 60 s.

@@ -106,6 +106,7 @@ A run at full size with these changes and others (`323f42e5`) had a p99 gap of 1
 - **Dispatchers' cores were the limit.** Primaries used 0.9 of a core, and the load stood at 1.1 to 1.3 where it used to swing, so long prompts stayed near their floor.
 - **Gentle growth holds work back too.** A later run (`12009016`) had a p99 gap of 1.53 s, a first token of 5.8 s and 8,050 of work, with 588 of 679 long prompts unbegun. Its load was mostly 0.8 to 0.95, so the ceiling had room.
   But a pass took about 2.2 s with that window and 2.1 at the floor. So doubling `felt_layers` should give 1,000 to 2,000 more work for 3 to 5% of the gap (derived), which its target could not spare.
+  We doubled it all the same, since the gap should not be bought with long prompts. [Later runs](full-size-0.4.1.md#every-run) were too disturbed to show what that did.
 - **Each layer's standby has an idle core.** Prompts could go there, but the two would book the same devices. [The split by role](several-cores-a-layer.md) needed them to tell each other, or proofs took over half of the GPUs' uplinks. We did not build that again.
   Engines now leave a full primary only if it is [twice as slow as other layers](routes-by-time.md).
 - **A short prompt that does not go as a reply still takes long:** the first token's p90 was 20 s.

@@ -329,6 +329,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Work that was sent again lost its rank](work-sent-again-lost-its-rank.md)
 - [A dispatcher stayed avoided long after its starvation](a-starved-dispatcher-stayed-avoided.md)
 - [A dispatcher's long turns fed themselves](a-dispatchers-long-turns-fed-themselves.md)
+- [A dispatcher with a full core placed too few replies](a-full-core-placed-too-few-replies.md)
+- [Slow devices hid a dispatcher's strain](slow-devices-hid-a-dispatchers-strain.md)
 
 ## Publishing, rollouts and the market
 
