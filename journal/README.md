@@ -24,6 +24,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 | Later ones | Release 0.3.0 | [On many machines](full-scale-0.3.0.md) |
 | From `2bd8079e` | Steps towards 0.4.0 | [Their figures, beside 0.3.1's](figures-of-0.4.0.md) |
 | From `a603040a` | The same, with real chats and drafts at full size | [Where the time goes](where-the-time-goes.md) |
+| `234ae283` | Release 0.4.1, but for its last fixes | [Its figures on one machine, beside 0.4.0's](figures-of-0.4.1.md) |
 | From `3138880d` | The same, before and after 0.4.1's work on speed | [0.4.1 at full size](full-size-0.4.1.md) |
 
 ## Decisions
