@@ -26,7 +26,7 @@ Each scenario's file was extended with `events = []` and a shorter `ramp_s` and 
 | `drafted-tenth` | 6,100 tokens a second | 5,335 to 5,468 | 5,817 to 6,007 | No, by 2 to 5% |
 | | A first token in 1.3 s at p99 | 1.64 to 1.72 | 1.85 to 1.95 | No, and it comes later |
 | `real-bytes` | A layer in 20 ms | 23.2 to 25.3 | 23.1 to 24.5 | No |
-| Memory at toy width | 1.15 times 0.3.1's | 7.3 to 8.7 GB | 5.4 to 5.7 GB | Yes, [at about 1.03 times](#memory) |
+| Memory at toy width | 1.15 times 0.3.1's | 7.3 to 8.7 GB | 5.4 to 5.7 GB | Yes, [at about 1.01 times](#beside-031) |
 
 ## `real-chat-small`, cut to 20 + 30 s
 
@@ -58,9 +58,6 @@ Each scenario's file was extended with `events = []` and a shorter `ramp_s` and 
 **0.4.1 is no quicker here, and it does less work.** Long prompts wait 1.5 to 2.1 times as long at p99, and more of them never began.
 The host disturbed 0.4.0's first and third runs, which favours 0.4.1. In the quiet pair the gaps are level, and the work is 13% less.
 The hops are 1.0 to 1.6 ms shorter, but a reply spends 1.3 to 2.1 ms longer in the dispatcher. A row costs dispatch 28 to 39% less CPU, yet its busiest process uses a whole core.
-
-A fourth run of 0.4.1, on seed 88104, had no partner. A layer took 16.5 ms, and the gap was 69, 75 and 154 ms. It made 3,328 reply tokens a second, or 11,309 with prefill, in 5,456 MB.
-First tokens took 1.27, 1.69 and 15.0 s, and 31 of 92 long prompts never began.
 
 ## `drafted-tenth`, cut to 15 + 30 s
 
@@ -122,7 +119,21 @@ It had `--fleet-processes 16`.
 **A layer is about as quick as it was.** Each pair gained 1 to 5% in tokens, which is less than the seeds differ. First tokens come 9 to 21% sooner at p99, and the p99.9 gap was longer in two pairs.
 The ways to dispatchers and devices still take about 6 ms. The busiest engine uses 0.82 to 0.85 of a core, and the fleet's busiest process is at or over the 0.8 that we ask for.
 
-## Memory
+## Beside 0.3.1
 
-0.3.1 took 5.3 GB on `real-chat-small` and 5.5 to 5.6 GB on `drafted-tenth`, in [earlier runs](figures-of-0.4.0.md#the-release) of the same length, with other seeds and an older bench. Beside those, 0.4.1 takes about 1.03 times as much.
-A run of 0.3.1 in this batch did not start, because we had failed to build its kernels.
+`real-chat-small` ran once more for each, on seed 88104, with the same cut and bench. **These two did not run in turns.** We had failed to build 0.3.1's kernels in the batch, so it ran minutes later on another such VM.
+
+| | 0.3.1 (`bd8e9b3f`) | 0.4.1 |
+| --- | --- | --- |
+| Coordinators' memory, MB | 5,411 | 5,456 |
+| A layer, ms | 13.9 | 16.5 |
+| Of that, at the devices and in the dispatcher | 12.2, 0.8 | 12.3, 3.3 |
+| Gap's median, p99 and p99.9, ms | 62, 71, 293 | 69, 75, 154 |
+| Reply tokens a second, and with prefill | 3,738, 13,818 | 3,328, 11,309 |
+| First token: median, p99, and other prompts' p99, s | 1.33, 2.20, 13.0 | 1.27, 1.69, 15.0 |
+| Requests finished, and hung up | 1,393, 301 | 1,244, 309 |
+| Long prompts that never began | 25 of 105 | 31 of 92 |
+| Dispatch, µs a row | 134 | 114 |
+| Withheld, s | 23 | 1 |
+
+Memory is back at 0.3.1's, and it hardly varies between runs. In this one comparison, 0.3.1 still has the quicker layer and does 22% more work.
