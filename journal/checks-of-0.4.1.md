@@ -95,3 +95,17 @@ Its leads:
 - Keep-alives count ticks, so an idle dialler whose loop takes over a second a turn might be dropped.
 - A bundle that is sent again seems to charge its whole wait to the standby's route.
 - Once, an honest worker whose network was on probation showed no credit for 60 s.
+
+## The tester of the fixes for names, and for a full dispatcher
+
+Another had under 20 minutes with `8f7715eb`. It found three bugs, which are open: [a closed job in another closed fleet](bugs/a-closed-job-ran-in-another-closed-fleet.md), [a key that became a number](bugs/an-unlisted-key-became-a-number.md), and [a job that was bound too soon](bugs/a-job-was-bound-before-a-loss-was-seen.md).
+
+No closed work reached open devices. About 2,700 forwarded streams each ended once, with the far front killed and paused. A starved dispatcher with 400 users stranded no row.
+But under starvation, replies ran 3 to 12% slower than at `b350c3c6`, in five pairs of five on a shared machine. That is not traced.
+
+| Changed test | Verdict |
+| --- | --- |
+| `test_slow_layers`, for quicker growth | Needlessly laxer, and put back |
+| `test_cadence`, with its pins | It had lost one bound, which is back |
+| `cluster/test_moving_jobs` | Weaker. It had demanded half of the bug of swapped names. Its toys now have the same weights, so it no longer moves a batch across versions |
+| `checks/conduct.py` | As strict |

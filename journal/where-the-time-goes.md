@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+These tables are of 0.4.0. [Those of 0.4.1](full-size-0.4.1.md) came later.
+
 **At full size 0.4.0 is no quicker than 0.3.1, and its first tokens come 4 to 5 s later.** Its p99 gap is 2.5 to 3.1 s, which is over three times the limit. No machine is full: replies wait in queues at devices, and for the slowest of 60 layers.
 
 ## The questions

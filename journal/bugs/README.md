@@ -64,6 +64,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A word that ended like a tool's name failed a reply](a-word-passed-for-a-tools-name.md)
 - [After thinking, an answer lost its first indentation](an-answer-lost-its-first-indent.md)
 - [A postcode still became a number that its tool forbids](bounds-did-not-show-a-choice.md)
+- [A key that another choice lists became a number](an-unlisted-key-became-a-number.md)
 - [Three formats spent the budget that keeps a postcode a string](formats-spent-a-replys-budget.md)
 - [DeepSeek V3.2's template opened the wrong turn, or none](deepseek-opened-the-wrong-turn.md)
 - [Earlier calls were garbled, rounded or refused](earlier-calls-were-garbled.md)
@@ -591,6 +592,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An old job lost its model with its fleet's card](an-old-job-lost-its-model-with-its-fleets-card.md)
 - [A misspelled first line sent a batch to open devices](a-misspelled-first-line-opened-a-batch.md)
 - [A closed fleet's reply went on at open devices, under another name](a-closed-reply-went-on-under-another-name.md)
+- [A closed fleet's job ran in another closed fleet](a-closed-job-ran-in-another-closed-fleet.md)
+- [A job was bound before a device's loss was seen](a-job-was-bound-before-a-loss-was-seen.md)
 - [After a swap of names, jobs got the other model's answers](swapped-names-swapped-answers.md)
 - [A stall retired the version that a batch kept](a-stall-retired-a-kept-version.md)
 - [An identical retry under a signed id got 409](a-signed-id-got-a-false-409.md)

@@ -181,6 +181,7 @@ def test_a_reply_whose_drafts_do_far_worse_than_the_others_has_its_own_pace():
         cadence.lags.add(0.5, 0)
     cadence.review(0)
     assert release_at(cadence, 7.0, 7.0, unlucky) - 7.0 == pytest.approx(DRAFTED_PASS_S, rel=0.02)
+    assert cadence.pace_s == pytest.approx(DRAFTED_PASS_S / 3, rel=0.02)
 
 
 def test_a_reply_that_came_to_a_fresh_engine_is_not_taken_for_one_whose_drafts_fail():

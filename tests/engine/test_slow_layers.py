@@ -32,4 +32,4 @@ def test_they_fall_to_their_floor_if_many_layers_are_behind_or_one_is_far_behind
 
 
 def test_they_grow_more_slowly_where_they_take_longer_to_reach_the_last_layer():
-    assert allowed([0.0] * 120, 3.0) < allowed([0.0] * 20, 3.0) / 3
+    assert allowed([0.0] * 60, 3.0) < allowed([0.0] * 10, 3.0) / 3

@@ -4,10 +4,12 @@ from functools import partial
 
 import pytest
 
+from shoal.front.fleets.choice import Home, keeper_of
 from tests.front.conftest import settings, two_versions  # noqa: F401
 from tests.front.fleets.conftest import rig  # noqa: F401
 from tests.front.fleets.test_decisions import ended, make_room, short_pauses  # noqa: F401
 from tests.front.fleets.test_later_changes import break_off
+from tests.front.fleets.test_lookalikes import fleet
 from tests.front.jobs.clients import job, sdk
 from tests.front.scripted import chat
 
@@ -44,3 +46,9 @@ async def test_a_signed_id_without_its_name_outlasts_a_swap_of_names(rig, monkey
         id = await break_off(rig, chat(model="near"), None, 0)
     await rig.arrange(("org/far", 0), ("near", 1))
     assert (await rig.ask(chat(model="near"), id))[0] == 200
+
+
+@is_open(reason="journal/bugs/a-closed-job-ran-in-another-closed-fleet.md")
+def test_a_closed_fleets_begun_job_goes_to_no_closed_fleet_of_another_name():
+    home, other = Home("hr", "hr", is_closed=True, version="0"), fleet("lab", "lab", "0", is_closed=True)
+    assert keeper_of(home, "0", [fleet("hr", "hr", "0", is_closed=True, is_stalled=True), other]).name == "hr"
