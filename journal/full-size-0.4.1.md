@@ -1,6 +1,6 @@
 # 0.4.1 at full size
 
-**The median gap fell from 1.6 to 1.8 s under 0.4.0 to 1.1 to 1.2, in two pairs. The p99 gap met its aim of 1.56 s once, and was 1.8 to 3.6 s in four other runs. Work fell by 13 and 34%, so more long prompts wait.**
+**The median gap fell from 1.61 and 1.85 s under 0.4.0 to 1.06 and 1.18, in two pairs. The p99 gap met its aim of 1.56 s once, and was 1.8 to 3.6 s in four other late runs. Work fell by 34 and 13%, so more long prompts wait.**
 The hosts of these VMs withheld more CPU as the runs went on, and one starved layer sets the p99. So the final code has no run on calm machines.
 
 ## The questions
@@ -104,20 +104,30 @@ The runs differ by several changes, so few of these gains are alone.
 
 ## A power cut at the peak
 
-POWER
+**This run missed the peak, so the question is still open.** It was `ef5b18cc` with seed 88014, last on C, where the median VM lost 18% of its CPU. The model took 182 s to reach the last coordinator, so three quarters of the devices were never placed.
+The fleet did only 1,764 of work a second, before the cut and after. It refused 760 requests, and short prompts waited 124 s.
+
+At 30 s, the first coordinator's VM was cut off and lost its unsynced writes. It had a member of the store, no devices, and not the leader. It came back 31 s later. **No promise broke in 105,917 tokens.**
+
+| | |
+| --- | --- |
+| The p99 gap in each 30 s | 2.39, 2.13, 2.10 and 1.96 s |
+| Others' gaps after the cut: p99; the longest | 2.09 s; 18.6 s, which is not traced |
+| Its own streams paused for at most | 8.0 s |
+| No request was accepted for | 6.2 s |
 
 ## Wrong guesses
 
 - **That the gap was mostly hops.** The worst windows came from rules that let one layer of 60 speak for all: for drafts, for prompts and for routes. One of those, the rule for thin links, was new in this release.
 - **That a limit of 32 rows at once was safe.** It [made a full dispatcher's replies wait for seconds](bugs/a-full-core-placed-too-few-replies.md) in `234ae283`'s run.
 - **That quicker growth of long prompts would win back 1,000 to 2,000 of work.** No later run shows that. It may also push a starved layer over sooner.
-- We shortened the wait before the ramp to 210 to 220 s, and two late runs were not placed by then. Allow 260.
+- We shortened the wait before the ramp to 205 to 220 s, and three late runs were not placed by then. Nor was one on slower cores after 235 s. Starved VMs need 300.
 
 ## What stands in the way
 
 | | The measurement | What to try |
 | --- | --- | --- |
-| **A layer whose primary and standby are both starved** | They are neighbours, and so were starved VMs. In three runs, two that lost 45 to 64% of their CPU took 0.6 to 1.4 s a bundle, against 20 to 31 ms elsewhere. Short prompts then waited 30 to 120 s. Those VMs emulate that layer's devices too, which no real one would | Move a layer to a third dispatcher. Keep rows whole when all devices seem slow: one such dispatcher made up to 20 calls a bundle |
+| **A layer whose primary and standby are both starved** | They are neighbours, and so were starved VMs. In three runs, two that lost 45 to 64% of their CPU took 0.6 to 1.4 s a bundle, against 20 to 31 ms elsewhere. Short prompts then waited 30 s, and 52 and 121 s in the two whose fleets were not placed either. Those VMs also emulate that layer's devices, as no real coordinator would | Move a layer to a third dispatcher. Keep rows whole when all devices seem slow: one such dispatcher made up to 20 calls a bundle |
 | **The primary's one core** | 0.9 full at about 9,000 rows and 8,500 frames a second, with a flat profile | Let the idle standby take prompts, which needs shared bookings. Or send and take calls in C |
 | **These VMs** | The tunnel adds about 8 ms to a layer, or 0.5 s to a pass. The worst VM of a run lost 17 to 64% of its CPU | Machines with cores of their own |
 | **The drafter** | A pass yields about 2.3 tokens, [within 3 to 6% of its limit](pace-at-depth.md). The p99 gap is about two thirds of a pass | Only a shorter pass |
