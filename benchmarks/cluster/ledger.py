@@ -73,7 +73,7 @@ async def show(name: str, work: Awaitable[object]) -> None:
 
 
 async def show_sizes(store: Store) -> None:
-    for prefix in records.BATCHES, records.RUNS, records.SHARDS:
+    for prefix in records.BATCHES, records.RUNS, records.SHARDS, records.TWINS:
         sizes = [len(record.value) async for _, record in scan_all(store, prefix)] or [0]
         print(f"  {prefix} {sum(sizes) / 1e6:.1f} MB, the largest record {max(sizes) / 1e3:.0f} kB")
 

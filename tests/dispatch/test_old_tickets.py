@@ -119,7 +119,8 @@ def test_a_thief_of_the_old_secret_mints_nothing_and_its_claims_end(monkeypatch)
         device.receipts.restore([forged(device, receipts[0], *place) for place in places])
     rig.run_until(lambda: not thief.receipts.count + stranger.receipts.count)
     assert rig.balances() == earned
-    assert all(key.startswith(records.BATCHES) for key in rig.store.records.keys() - keys)
+    batches = records.BATCHES, records.twin_of(records.BATCHES)
+    assert all(key.startswith(batches) for key in rig.store.records.keys() - keys)
 
 
 def test_made_up_claims_cause_few_reads_and_crowd_no_true_one_out():

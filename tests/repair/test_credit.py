@@ -88,11 +88,11 @@ async def test_any_one_record_costs_only_what_the_report_owns_up_to(lone, tmp_pa
     assert kinds == {"batches", "clock", "dates", "days", "head", "runs", "shards", "twins"}
     for key in keys_of(ledger):
         at_once, claimed, report = await repaired(ledger, lone, [key], has_backup and tmp_path / "backup")
-        assert at_once <= claimed <= ledger.earned, key
-        if key.startswith(records.BATCHES):
-            assert at_once < claimed == ledger.earned and "are lost" in report
-        else:
-            assert at_once == ledger.earned, key
+        assert at_once == claimed == ledger.earned, key
+    for key in keys_of(ledger, records.BATCHES):
+        both = [key, records.twin_of(key)]
+        at_once, claimed, report = await repaired(ledger, lone, both, has_backup and tmp_path / "backup")
+        assert at_once < claimed == ledger.earned and "are lost" in report
     for key in keys_of(ledger, records.SHARDS):
         both = [key, records.twin_of(key)]
         at_once, claimed, report = await repaired(ledger, lone, both, has_backup and tmp_path / "backup")
@@ -154,8 +154,9 @@ async def test_calls_that_were_only_asked_for_never_become_credit(lone, tmp_path
     assert (await repaired(ledger, lone, keys_of(ledger, (records.SHARDS, records.TWINS)), None))[
         1
     ] == ledger.earned
-    del ledger.store.records[key := records.run_key(unpaid)]
-    mending = await plan(ledger.store, Damage({key: Remains()}), lone.settings, None)
+    both = (key := records.run_key(unpaid)), records.twin_of(key)
+    del ledger.store.records[key], ledger.store.records[both[1]]
+    mending = await plan(ledger.store, Damage(dict.fromkeys(both, Remains())), lone.settings, None)
     assert not mending.changes.get(key), "a thief of that secret could claim whatever it lists"
 
 
@@ -214,7 +215,8 @@ def totals(site):
 
 
 def twins_of(values):
-    return {key: value for key, value in values.items() if key.startswith(records.TWINS)}
+    """Those of the shards."""
+    return {key: value for key, value in values.items() if key.removeprefix(records.TWINS).isdecimal()}
 
 
 def test_a_damaged_twin_stops_no_fold_and_never_comes_back_stale(site):
@@ -292,3 +294,83 @@ async def test_a_twin_is_exact_at_any_step_of_a_fold_and_is_then_no_damage(lone,
             at_once, claimed, report = await repaired(ledger, lone, keys_of(ledger, records.SHARDS), file)
             assert at_once == claimed == ledger.earned and "added up again" not in report
     assert count > 10
+
+
+async def interrupted_folds():
+    """A run has been folded in part. Gives its ledger with the next fold killed at each step."""
+    ledger = Ledger()
+    writer = CreditWriter(ledger.store, lambda: 0)
+    await writer.commit()
+    for number, device in enumerate(DEVICES[:2] * 3):
+        ledger.calls.append(call := (device, *writer.issue(device, 5), 5))
+        ledger.earned[device] += 5
+        for each in call, ledger.calls[0]:
+            writer.credit(*each)
+        await writer.commit()
+        if number == 2:
+            await ledger.fold()
+    before = dict(ledger.store.records)
+    for count in itertools.count():
+        ledger.store = MemoryStore(dict(before))
+        with contextlib.suppress(Killed):
+            await Folder(ledger.store.client(killed_after(count))).fold(0, "")
+            assert count > 10 and not keys_of(ledger, records.twin_of(records.BATCHES))
+            return
+        yield ledger
+
+
+@pytest.mark.parametrize("kind", [records.BATCHES, records.RUNS, records.HEAD, records.TWINS])
+async def test_no_one_damaged_record_loses_confirmed_credit_at_any_step_of_a_fold(lone, kind):
+    async for ledger in interrupted_folds():
+        assert not (await plan(ledger.store, Damage(), lone.settings, None)).changes
+        for key in keys_of(ledger, kind):
+            at_once, claimed, _ = await repaired(ledger, lone, [key], None)
+            assert at_once == claimed == ledger.earned, key
+
+
+async def test_a_batch_that_is_gone_unnamed_comes_back_from_its_twin(lone):
+    await (ledger := Ledger()).fold()
+    await ledger.work()
+    del ledger.store.records[keys_of(ledger, records.BATCHES)[0]]
+    assert (await repaired(ledger, lone, [], None, lost_writes=1))[:2] == (ledger.earned, ledger.earned)
+
+
+def test_a_fold_replaces_the_damaged_twins_that_a_repair_would_trust(site):
+    async def work(store):
+        writer = CreditWriter(store)
+        writer.credit("ada", run, next(firsts), 1)
+        await writer.commit()
+
+    def fold():
+        site.use(lambda store: Folder(store).fold(0, ""))
+
+    run, firsts = records.new_run(0), itertools.count()
+    site.use(work)
+    fold()
+    site.use(work)
+    site.damage(
+        *(key for key in site.values().keys() - twins_of(site.values()) if key.startswith(records.TWINS))
+    )
+    fold()
+    site.damage(records.run_key(run))
+    site.use(work)
+    assert "second copy" in site.repair() and totals(site) == {"ada": 3}
+
+
+async def test_no_twin_outlasts_its_batch_or_its_run():
+    await (ledger := Ledger()).fold()
+    await ledger.work()
+    late = {key: ledger.store.records[key] for key in keys_of(ledger, records.twin_of(records.BATCHES))}
+    await ledger.fold()
+    assert late
+    ledger.store.records |= late
+    await ledger.fold(30 * HOUR_S)
+    lasting = [*keys_of(ledger, records.SHARDS), records.HEAD]
+    assert keys_of(ledger, records.TWINS) == [*map(records.twin_of, lasting)]
+
+
+async def test_no_work_counts_twice_by_a_twin_that_an_index_may_have_hidden(lone):
+    async for ledger in interrupted_folds():
+        for key in records.HEAD, *keys_of(ledger, (records.BATCHES, records.RUNS)):
+            _, claimed, report = await repaired(ledger, lone, [key], None, has_bad_index=True)
+            assert claimed <= ledger.earned and "second copy" not in report

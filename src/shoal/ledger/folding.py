@@ -6,6 +6,8 @@ compare-and-swap on the head, and then carried out in steps that may each be rep
 The leader raises the horizon, and seals each earlier batch by changing its edition, so that its writer must
 open a new one and read the clock again. It decides the fold, extends the runs, adds to the shards and deletes
 the batches. Anyone may finish those steps. Last, it deletes the runs below the horizon.
+
+Each step begins only once the twins have what the last one wrote, so a repair can go on from those.
 """
 
 import asyncio
@@ -35,7 +37,7 @@ from shoal.ledger.records import (
 )
 from shoal.store import holds
 from shoal.store.base import MAX_VALUE_BYTES, Record, Store, StoreAway, scan_all
-from shoal.store.sound import passing_damage
+from shoal.store.sound import damaged_key, passing_damage, sound_page
 
 log = logging.getLogger(__name__)
 
@@ -89,7 +91,10 @@ class Folder:
             elif head.fold:
                 await _carry_out(self._store, head, head.fold, edition + 1)
             else:
-                await self._forget_runs(head.floor_s)
+                await _copy_to_twin(self._store, records.HEAD)
+                for prefix in records.twin_of(records.RUNS), records.RUNS:
+                    await self._forget_runs(prefix, head.floor_s)
+                await self._forget_late_twins(clock.round)
                 return
         raise StoreAway("another folder kept overtaking this one")
 
@@ -115,6 +120,7 @@ class Folder:
             return record.value if record else None
 
         sealed = await for_each(keys, lambda key: update(self._store, key, same_value))
+        await for_each(keys, lambda key: _copy_to_twin(self._store, key))
         found = _in_turns(zip(keys, sealed, strict=True), LARGE_AT_ONCE)
         return {key: decode(record, CreditBatch) async for key, record in found if record}
 
@@ -132,14 +138,29 @@ class Folder:
         await for_each(united.runs, count, LARGE_AT_ONCE)
         return Fold(keys, day, counts, united.labels)
 
-    async def _forget_runs(self, floor_s: int) -> None:
-        async for key, _ in scan_all(self._store, records.RUNS, page=16):
-            if key >= records.run_key(floor_s.to_bytes(4)):
+    async def _forget_runs(self, prefix: str, floor_s: int) -> None:
+        async for key in _keys(self._store, prefix):
+            if key >= prefix + floor_s.to_bytes(4).hex():
                 break
             await self._store.delete(key)
-        async for key, _ in scan_all(self._store, records.run_key(records.UNDATED.to_bytes(4)), page=16):
-            if await date_run(self._store, bytes.fromhex(key.removeprefix(records.RUNS))) < floor_s:
+        async for key in _keys(self._store, prefix + records.UNDATED.to_bytes(4).hex()):
+            if await date_run(self._store, bytes.fromhex(key.removeprefix(prefix))) < floor_s:
                 await self._store.delete(key)
+
+    async def _forget_late_twins(self, round: int) -> None:
+        """Those that were written after their batches had been folded."""
+        async for key in _keys(self._store, records.twin_of(records.BATCHES)):
+            if key >= records.twin_of(records.batch_prefix(round)):
+                break
+            await self._store.delete(key)
+
+
+async def _keys(store: Store, prefix: str) -> AsyncIterator[str]:
+    """A scan reads whole records, so it takes few at a time."""
+    after = ""
+    while page := await sound_page(store, prefix, after, 16):
+        for after, _ in page:
+            yield after
 
 
 async def settled_head(store: Store) -> tuple[Head, int]:
@@ -201,6 +222,7 @@ async def _in_turns(items: Iterable[T], count: int) -> AsyncIterator[T]:
 
 
 async def _carry_out(store: Store, head: Head, fold: Fold, edition: int) -> None:
+    await _copy_to_twin(store, records.HEAD)
     # A batch that is gone was deleted below, after its pieces had reached their runs.
     batches = await for_each(fold.batches, store.get)
     united = await unite_batches(store, (decode(record, CreditBatch) for record in batches), head)
@@ -211,7 +233,7 @@ async def _carry_out(store: Store, head: Head, fold: Fold, edition: int) -> None
     await for_each(
         devices, lambda index: _add_to_shard(store, index, head.serial, fold, devices[index]), LARGE_AT_ONCE
     )
-    await for_each(fold.batches, store.delete)
+    await for_each([*fold.batches, *map(records.twin_of, fold.batches)], store.delete)
     await store.cas(records.HEAD, edition, encode(msgspec.structs.replace(head, fold=None)))
 
 
@@ -222,6 +244,23 @@ async def _extend_run(store: Store, run: bytes, pieces: Pieces) -> None:
         return encode(counted)
 
     await update(store, records.run_key(run), extend)
+    await _copy_to_twin(store, records.run_key(run))
+
+
+async def _copy_to_twin(store: Store, key: str) -> None:
+    """It reads the twin first, so no rival makes that older. A stale one would let work count twice."""
+
+    async def copy(twin: Record | None) -> bytes | None:
+        record = await store.get(key)
+        return record.value if record and record.value != (twin and twin.value) else None
+
+    try:
+        await update(store, records.twin_of(key), copy)
+    except StoreAway as failure:
+        if damaged_key(failure) != records.twin_of(key):
+            raise
+        await store.delete(records.twin_of(key))
+        await update(store, records.twin_of(key), copy)
 
 
 async def _add_to_shard(store: Store, index: int, serial: int, fold: Fold, devices: list[str]) -> None:

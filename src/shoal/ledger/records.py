@@ -5,7 +5,8 @@ runs/<run>             the intervals that the totals already count              
 deeds/<device>         the key that holds an id from protocol 1                        for good
 dates/<run>            the date of a run begun before its writer reached the store     for good
 shards/<n>, days/<n>/  totals and names for a 128th of the devices; their past days    for good
-twins/<n>              a copy of that shard, which only a repair reads                 for good
+twins/<n>              a copy of that shard, which only a repair uses                  for good
+twins/<others>         the same for each batch and run, and for the head               as those
 head, clock            the fold under way and the floor of runs; the round and time
 """
 
@@ -213,8 +214,14 @@ def date_key(run: bytes) -> str:
     return DATES + run.hex()
 
 
-def twin_of(shard_key: str) -> str:
-    return TWINS + shard_key.removeprefix(SHARDS)
+def twin_of(key: str) -> str:
+    """Of a shard, a batch, a run or the head."""
+    return TWINS + key.removeprefix(SHARDS).removeprefix(PREFIX)
+
+
+def original_of(twin: str) -> str:
+    name = twin.removeprefix(TWINS)
+    return (SHARDS if name.isdecimal() else PREFIX) + name
 
 
 def shard_key(shard: int) -> str:

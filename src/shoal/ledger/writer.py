@@ -29,7 +29,7 @@ def _has_waited(label: Label) -> bool:
 class CreditWriter:
     """Commit about once a second, also when idle, and best once before the first `issue`.
 
-    A commit is one write: it replaces this writer's open batch with a larger one. A folder seals
+    A commit replaces this writer's open batch with a larger one, and then that batch's twin. A folder seals
     the batch by changing its edition, so a write that succeeds is one that folding will count.
     """
 
@@ -42,6 +42,7 @@ class CreditWriter:
         self._waiting_labels: dict[str, Label] = {}
         self._key: str | None = None  # Of the open batch, while its edition is known.
         self._durable: Record | None = None  # The part of `_batch` that is known to be stored.
+        self._twin_edition = 0
         self._undated: set[bytes] = set()
         self._dates: dict[bytes, int] = {}  # Of the runs that were undated.
         self._clock: LedgerClock | None = None
@@ -162,6 +163,8 @@ class CreditWriter:
         if key and self._durable and len(value := encode(self._batch)) <= MAX_BATCH_BYTES:
             edition = self._durable.edition
             if await self._store.cas(key, edition, value):
+                # If this finds another edition, a folder has sealed the batch and copied it.
+                self._twin_edition += await self._store.cas(records.twin_of(key), self._twin_edition, value)
                 self._key, self._durable = key, Record(value, edition + 1)
                 return
         while True:
@@ -182,6 +185,7 @@ class CreditWriter:
             record = await self._store.put_if_absent(key, value)
             before, clock = clock, await self._read_clock()
             if clock.round == before.round:
+                self._twin_edition = (await self._store.put_if_absent(records.twin_of(key), value)).edition
                 return key, record
         raise StoreAway("folding overtook every attempt to commit credit")
 

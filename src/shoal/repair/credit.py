@@ -25,27 +25,50 @@ def _decode(value: bytes | None, kind: type[T]) -> T:
 
 
 async def mend(mending: Mending) -> None:
+    await _take_twins(mending)
     await _mend_lost(mending)
     await _renew_twins(mending)
 
 
+async def _take_twins(mending: Mending) -> None:
+    """Each has all that was confirmed, or that a fold has acted on."""
+    for key in [
+        key for kind in (records.HEAD, records.BATCHES, records.RUNS) for key in mending.lost_under(kind)
+    ]:
+        twin = records.twin_of(key)
+        if not mending.damage.may_have_hidden(twin) and (value := await mending.get(twin)):
+            mending.changes[key] = value
+            mending.lost.remove(key)
+            mending.tell(key, "the store had a second copy")
+    # Any other may be all that is left of some credit. As one more batch, it counts nothing twice.
+    for twin, value in [each async for each in mending.items(records.twin_of(records.BATCHES))]:
+        key = records.original_of(twin)
+        if (mending.damage.voids_promises or key in mending.lost) and await mending.get(key) != value:
+            mending.changes[f"{key.rpartition('/')[0]}/{secrets.token_hex(12)}"] = value
+
+
 async def _renew_twins(mending: Mending) -> None:
     """A fold may have passed one over. The fold under way has yet to write its own."""
-    twins = {key: value async for key, value in mending.items(records.TWINS)}
-    for twin in sorted({*twins, *mending.lost_under(records.TWINS)}):
-        shard = await mending.get(key := records.SHARDS + twin.removeprefix(records.TWINS))
-        if shard == twins.get(twin):
-            continue
-        if twin in mending.lost or key in mending.changes:
-            mending.changes[twin] = shard
-        elif shard and not await _is_being_folded(mending, _decode(shard, TotalsShard)):
-            mending.changes[twin] = shard
-            mending.tell(twin, "it was behind its shard, and nothing is lost")
-
-
-async def _is_being_folded(mending: Mending, shard: TotalsShard) -> bool:
     head = msgspec.msgpack.decode(stored, type=Head) if (stored := await mending.get(records.HEAD)) else None
-    return bool(head and head.fold and head.serial == shard.serial)
+    folding = head.serial if head and head.fold else None
+
+    async def renew(twin: str, copy: bytes | None) -> None:
+        value = await mending.get(key := records.original_of(twin))
+        if value == copy:
+            return
+        if twin in mending.lost or key in mending.changes:
+            mending.changes[twin] = value
+        elif value and key.startswith(records.SHARDS):
+            if _decode(value, TotalsShard).serial != folding:
+                mending.changes[twin] = value
+                mending.tell(twin, "it was behind its shard, and nothing is lost")
+        elif value and mending.damage.may_have_hidden(twin):
+            mending.changes[twin] = value
+
+    async for twin, copy in mending.items(records.TWINS):
+        await renew(twin, copy)
+    for twin in mending.lost_under(records.TWINS):
+        await renew(twin, None)
 
 
 async def _mend_lost(mending: Mending) -> None:

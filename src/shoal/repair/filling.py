@@ -17,10 +17,12 @@ from shoal.repair.mending import Mending
 from shoal.store import backup, identity
 from shoal.store.base import prefix_end
 
+_BATCHES = ledger.BATCHES, ledger.twin_of(ledger.BATCHES)
+
 
 def is_of_ledger(key: str) -> bool:
     """These agree only as they were at one time. A batch is never counted twice, so any may join them."""
-    return key.startswith(ledger.PREFIX) and not key.startswith((ledger.BATCHES, attestations.PREFIX))
+    return key.startswith(ledger.PREFIX) and not key.startswith((*_BATCHES, attestations.PREFIX))
 
 
 def _may_be_redone(key: str) -> bool:
@@ -35,7 +37,7 @@ async def fill(mending: Mending, file: Path, is_ahead: bool) -> None:
     order = await _order_of_ledgers(mending, editions) if mending.history else -1
     for key, copy in backup.records_in(file, "", prefix_end("")):
         kind = kind_of(key)
-        if key == identity.KEY or kind.is_passing or (order < 0 and key.startswith(ledger.BATCHES)):
+        if key == identity.KEY or kind.is_passing or (order < 0 and key.startswith(_BATCHES)):
             continue
         if not mending.history and _may_be_redone(key):
             continue
