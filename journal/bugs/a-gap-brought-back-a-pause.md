@@ -21,7 +21,7 @@
 | The queue entry of a job that has ended | Its runner retires it | Unchanged |
 | Folded batches of credit | Wanted: the ledger is from before the gap, and folds them again | Unchanged |
 | The released deed of an id without credit | Its first key holds that id again | Unchanged |
-| A batch that was refused because its file was deleted just then | It is listed, and may run, as after a restore from that moment | Unchanged, and not tried |
+| A batch that was refused because its file was deleted just then | It is listed, and may run, as after a restore from that moment | [Since mended](a-refused-batch-came-back.md) |
 
 **Not taken.** Replaying every delete. A lost frame leaves a stale page, which can make a sound record look deleted. That costs little for a passing record, and a second answer for an id.
 

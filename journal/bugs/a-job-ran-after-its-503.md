@@ -21,8 +21,14 @@ We also kept a front from starting a job that it was still storing. `test_a_job_
 **Cost.** One write when a retry or a list first sees an open job, and three for a failed acceptance. A head has two more fields. Nothing changes for a job that is accepted at once.
 A model-run tester of the fix found the price of that write: while the store can only be read, as with SQLite on a full disk, such a retry or list got 503, where 0.4.0 gave 200. [That is mended](a-full-disk-hid-open-jobs.md), and a lone coordinator no longer makes that write.
 
-**What is left.** If the front dies, or stays cut off from the store while the others take over its jobs, the job runs. It is withdrawn if it is still open when that front is back, and pays for what it has used.
-The others can't do better at the time. In one history the store's reply arrived and the client got 200, and in another it was lost. The front is then cut off in both, and they see the same store. Paying back afterwards is possible, and was not built.
-A restore of a backup from between the write and the withdrawal also brings the job back.
+**A lost front.** At first only the front itself knew, so the job ran if that died, or stayed cut off from the store while others took over its jobs. It now tells its fleet's other fronts before it answers, and whichever reaches the store first withdraws the job. The writes are conditional, so any number may.
+A lone coordinator's fronts don't do that for each other. Once the first has died they show its job without a claim, and a late message would then take a job that a client has.
 
-**Tests.** `tests/front/jobs/test_withdrawals.py`: six cases failed without the fix. What is left is in `tests/open/test_charges.py`.
+**A retry that fails too.** A tester read that a retry's claim may land while the retry gets 503. The claim kept the job, which nobody had seen.
+A claim now has its request's name, and is withdrawn like a job. The job goes once its maker and all its claims have. A fourth retry, or a list, claims it for good, which bounds the writes at four. While the store can only be read, a retry of a job that only claims keep gets 503.
+
+**What is left.** The job runs if every front that knows is lost or stays cut off: a lone coordinator's, one that reaches nobody, or a whole fleet whose jobs another takes over. The message is sent once, and may be lost.
+The others can't do better at the time. In one history the store's reply arrived and the client got 200, and in another it was lost. The front is then cut off in both, and they see the same store.
+Charging a job only once somebody fetches it would close that, but it would let any account compute for free. A restore of a backup from between the write and the withdrawal also brings the job back.
+
+**Tests.** `tests/front/jobs/test_withdrawals.py`. What is left is in `tests/open/test_charges.py`.

@@ -46,6 +46,23 @@ async def test_a_cancelled_job_stays_cancelled_after_a_restore(rig, here, there)
     await once(there.batches.retrieve, batch.id, "cancelled")
 
 
+async def test_a_batch_that_was_refused_for_its_deleted_file_stays_so(rig, here, there, monkeypatch):
+    async def delete_first(kind, batch):
+        await there.files.delete(batch.input.id)
+        accepted = await accept(kind, batch)
+        backup.extend(await rig.store.real.scan(HEADS + "batch/"))
+        return accepted
+
+    rig.script(automatic=False)
+    runner, backup = rig.fronts[0]._jobs.runner, []
+    accept = runner.accept
+    monkeypatch.setattr(runner, "accept", delete_first)
+    with pytest.raises(openai.NotFoundError):
+        await submit(here, jsonl([line("a")]))
+    await restore(rig, backup)
+    assert backup and not await rig.store.real.scan(HEADS + "batch/")
+
+
 async def test_a_cancel_that_came_too_late_takes_no_answer_after_a_restore(rig, here):
     done = await ended(here, (await here.responses.create(**job())).id)
     await here.responses.cancel(done.id)

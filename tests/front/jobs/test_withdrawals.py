@@ -23,22 +23,20 @@ NAMED = {"extra_headers": {"Idempotency-Key": "one"}}
 
 
 class Outage:
-    """The first front loses the store at a job's head, which lands then or once it is told to."""
+    """A front loses the store at a write of a job's head, which lands then or once it is told to."""
 
-    def __init__(self, rig, monkeypatch, is_late=False):
-        self.rig, self.is_late, self.write, self.is_on = rig, is_late, None, False
-        monkeypatch.setattr(rig.fronts[0]._jobs.storage, "_store", self)
+    def __init__(self, rig, monkeypatch, is_late=False, is_heard=False, front=0, at="put_if_absent"):
+        self.rig, self.is_late, self.write, self.is_on, self.at = rig, is_late, None, False, at
+        monkeypatch.setattr(rig.fronts[front]._jobs.storage, "_store", self)
+        if not is_heard:
+            monkeypatch.setattr(rig.fronts[front]._jobs.runner.withdrawals, "_tell", lambda _: None)
 
     def __getattr__(self, name):
         async def call(key, *more, **named):
             real = partial(getattr(self.rig.store, name), key, *more, **named)
             if self.is_on:
                 raise StoreAway
-            if (
-                not self.write
-                and name == "put_if_absent"
-                and key.startswith((HEADS + "res", HEADS + "batch"))
-            ):
+            if not self.write and name == self.at and key.startswith((HEADS + "res", HEADS + "batch")):
                 self.write, self.is_on = real, True
                 if not self.is_late:
                     await real()
@@ -138,6 +136,50 @@ async def test_a_batch_that_a_list_has_shown_runs(rig, monkeypatch, clients, ord
     (shown,) = (await there.batches.list()).data
     await outage.end()
     assert has_ended(await here.batches.retrieve(shown.id))
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+async def test_another_front_withdraws_it_if_its_own_is_lost_or_stays_cut_off(
+    rig, monkeypatch, clients, order, is_lost
+):
+    (here, there), (calls, fields), outage = clients, order, Outage(rig, monkeypatch, is_heard=True)
+    await refused(outage, calls(here).create(**fields, **NAMED))
+    if is_lost:
+        await rig.fronts[0]._jobs.runner.stop("it is lost")
+    await outage.until_no_job_is_open()
+    assert rig.started.empty() and not await used_tokens(rig)
+    id = (await calls(there).create(**fields, **NAMED)).id
+    await outage.end()
+    assert has_ended(await calls(there).retrieve(id)) and rig.started.qsize() == 1
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_a_retry_whose_claim_lands_and_which_then_fails_keeps_no_job(
+    rig, monkeypatch, clients, order, is_late
+):
+    (here, there), (calls, fields), first = clients, order, Outage(rig, monkeypatch)
+    await refused(first, calls(here).create(**fields, **NAMED))
+    second = Outage(rig, monkeypatch, is_late, front=1, at="cas")
+    await refused(second, calls(there).create(**fields, **NAMED))
+    second.is_on = False
+    await until(lambda: not rig.fronts[1]._jobs.runner.withdrawals._due)
+    await second.write()
+    await first.end()
+    assert rig.started.empty() and not await used_tokens(rig)
+
+
+async def test_it_stays_for_a_retry_that_got_it_though_all_other_attempts_fail(
+    rig, monkeypatch, clients, order
+):
+    (here, there), (calls, fields), first = clients, order, Outage(rig, monkeypatch)
+    rig.script(automatic=False)
+    await refused(first, calls(here).create(**fields, **NAMED))
+    id = (await calls(there).create(**fields, **NAMED)).id
+    second = Outage(rig, monkeypatch, front=1, at="cas")
+    await refused(second, calls(there).create(**fields, **NAMED))
+    first.is_on = second.is_on = False
+    await until(lambda: not any(front._jobs.runner.withdrawals._due for front in rig.fronts))
+    assert (await calls(here).retrieve(id)).status in ("queued", "in_progress")
 
 
 def fill_disk(rig, monkeypatch):

@@ -74,8 +74,10 @@ class Batches:
             batch = await self._storage.find(BatchJob, key_of("batch", account.name, _id(bound, content)))
             if not batch and self._storage.now() >= int(bound.created_s + lasts_s):
                 raise ApiError(409, "id_reused", "This Idempotency-Key's batch has expired. Use a new one.")
-        if batch and (batch := await self._storage.claim(batch)):
-            return await self._show_accepted(batch, is_new=False)
+        if batch:
+            with self._runner.withdrawals.claiming(batch) as claim:
+                if batch := await self._storage.claim(batch, claim):
+                    return await self._show_accepted(batch, is_new=False)
         file = await self._input(account.name, order, deadline_s)
         wish = await self._wish(request, account, order, file)
         if wish.is_unlisted:  # Lines that name no model may count on it for a closed fleet.
@@ -118,7 +120,11 @@ class Batches:
 
     async def list(self, request: web.Request, account: Account) -> web.Response:
         stored = await self._storage.heads(BatchJob, keys_of("batch", account.name))
-        told = [each for each in stored if each.claimed() == each or each.name not in self._storage.unsettled]
+        told = [
+            each
+            for each in stored
+            if each.claims or each.claimed() == each or each.name not in self._storage.unsettled
+        ]
         claimed = await asyncio.gather(*map(self._storage.claim, told))
         batches = await asyncio.gather(*map(self._settle, filter(None, claimed)))
         return json_response(objects.page([*map(objects.batch_object, batches)], request.query, DEFAULT_PAGE))
@@ -184,7 +190,7 @@ class Batches:
         if (latest := await self._storage.read(BatchJob, batch.name)) and latest.has_run:
             return latest
         if is_new:
-            await self._storage.delete(batch.name)
+            await self._storage.delete_for_good(batch.name)
             await self._runner.retire(batch.name)
         raise not_found("file")
 

@@ -126,6 +126,17 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
         return self.name.expires_s
 
 
+MOST_CLAIMS = 3  # Of one job. Each costs a write.
+
+
+class Withdrawal(msgspec.Struct, frozen=True):
+    """Of what a request that failed may have made or claimed."""
+
+    name: Name  # Of the job that it would have made.
+    gravestone: bytes  # A sealed head.
+    over: Name | None  # The deleted job that it would have replaced.
+
+
 class Job(Head, frozen=True, kw_only=True):
     ends_s: float  # Nothing more is computed from then on, so that it has ended by its deadline.
     due: Uptime | None = None  # The same time, at the machine that accepted it.
@@ -133,11 +144,23 @@ class Job(Head, frozen=True, kw_only=True):
     home: Home = FIRST_HOME
     key_stamp: int = 0  # Of the key that it came with.
     store_id: str = ""  # The identity of the store that took it.
-    is_claimed: bool = False  # Another request than the one that made it has been shown it, so it stays.
+    claims: tuple[str, ...] = ()  # The nonces of the retries that may have been shown it.
+    is_claimed: bool = False  # By a list, or by more retries than it names, so it stays.
+    is_disowned: bool = False  # The request that made it has failed, so only claims keep it.
     is_withdrawn: bool = False  # This is the gravestone of one that nobody was shown. A retry replaces it.
 
-    def claimed(self) -> Self:
-        return replace(self, is_claimed=True) if self.is_open else self
+    def claimed(self, by: str = "") -> Self:
+        if self.is_claimed or not self.is_open or by in self.claims:
+            return self
+        if by and len(self.claims) < MOST_CLAIMS:
+            return replace(self, claims=(*self.claims, by))
+        return replace(self, is_claimed=True)
+
+    def given_up_by(self, attempt: Name) -> Self | None:
+        """Once that request has failed. None if nobody can have been shown it."""
+        claims = tuple(each for each in self.claims if each != attempt.nonce)
+        is_disowned = self.is_disowned or attempt == self.name
+        return None if is_disowned and not claims else replace(self, claims=claims, is_disowned=is_disowned)
 
     def gravestone(self) -> Self:
         """Takes its place, so that no late write brings it back. It has expired already."""

@@ -20,7 +20,7 @@ from shoal.front.folder_wait import Withheld
 from shoal.front.ids.records import patiently
 from shoal.front.jobs.attempts import Progress
 from shoal.front.jobs.clock import Clock
-from shoal.front.jobs.records import BatchJob, Job, Kind, Name, QueueEntry, ResponseJob
+from shoal.front.jobs.records import BatchJob, Job, Kind, Name, QueueEntry, ResponseJob, Withdrawal
 from shoal.front.jobs.roster import News, Roster
 from shoal.front.jobs.storage import YIELD_POLL_S, YIELD_S, Storage, even_if_cancelled
 from shoal.front.jobs.withdrawals import Withdrawals
@@ -75,7 +75,7 @@ class Runner:
         self._progress = weakref.WeakValueDictionary[Name, Progress]()
         self._coming: dict[Name, QueueEntry] = {}  # Those that this front is storing.
         self._lent: list[QueueEntry] = []  # This fleet's jobs that another ran at the last scan.
-        self.withdrawals = Withdrawals(storage, self.retire)
+        self.withdrawals = Withdrawals(storage, self.retire, self._tell)
         self._will_tell = self._has_stopped = False
         storage.recall, storage.is_before = self.recall, clock.is_before
 
@@ -228,6 +228,7 @@ class Runner:
         news = msgspec.msgpack.decode(data, type=News)
         self.roster.hear(news, time.monotonic())
         self.clock.hear(news.front, news.clock_s)
+        self.withdrawals.hear(news.front, news.withdrawals)
         for name, _ in news.changes:
             self._notice(name)
 
@@ -308,9 +309,11 @@ class Runner:
             progress.wake()
         self.review(name)
 
-    def _tell(self) -> None:
+    def _tell(self, *withdrawals: Withdrawal) -> None:
         self._will_tell = False
-        self._send(msgspec.msgpack.encode(self.roster.tell(self.clock.own())))
+        self._send(
+            msgspec.msgpack.encode(replace(self.roster.tell(self.clock.own()), withdrawals=withdrawals))
+        )
 
     async def _work(self, queue_entry: QueueEntry, progress: Progress) -> None:
         while True:

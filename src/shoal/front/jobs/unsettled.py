@@ -31,6 +31,9 @@ class Unsettled:
         """Surely."""
         return bool(self._held and self._held.values(_count_of(name)))
 
+    def is_shared_with(self, front: str) -> bool:
+        return bool(self._held) and front.rpartition("/")[0] == self._coordinator
+
     def may_have(self, job: Job) -> bool:
         is_own = self._held and (not job.due or job.due.coordinator == self._coordinator)
         return not is_own or job.name in self

@@ -1,17 +1,19 @@
 """Takes back the jobs whose clients were not told of them, since a write that timed out may have landed.
 
-Nothing of this is stored beforehand: it is the store that was away. So a job still runs if this front
-is killed first, or stays cut off while others take over its jobs.
+Nothing of this is stored beforehand: it is the store that was away. So the fleet's other fronts are told, and
+whichever reaches the store first does it. A job still runs if all that know are lost, or stay cut off.
 """
 
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+
+from msgspec.structs import replace
 
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.ids.records import STORE_RETRY_S
-from shoal.front.jobs.records import Job, Name
+from shoal.front.jobs.records import Job, Name, Withdrawal
 from shoal.front.jobs.storage import Storage
 from shoal.runtime.tracebacks import drop_locals
 from shoal.store.base import StoreAway
@@ -21,9 +23,14 @@ AT_ONCE = 16
 
 
 class Withdrawals:
-    def __init__(self, storage: Storage, retire: Callable[[Name], Awaitable[None]]) -> None:
-        self._storage, self._retire = storage, retire
-        self._due: dict[Name, tuple[Job, Name | None]] = {}  # Each with its gravestone, and what it replaced.
+    def __init__(
+        self,
+        storage: Storage,
+        retire: Callable[[Name], Awaitable[None]],
+        tell: Callable[[Withdrawal], None],
+    ) -> None:
+        self._storage, self._retire, self._tell = storage, retire, tell
+        self._due: dict[Name, Withdrawal] = {}
         self._has_some = asyncio.Event()
 
     def __contains__(self, name: Name) -> bool:
@@ -37,13 +44,25 @@ class Withdrawals:
             yield
         except BaseException as failure:
             is_refusal = isinstance(failure, ApiError) and failure.status < 500  # Those leave no job.
-            if may_withdraw and not is_refusal and len(self._due) < MOST:
-                self._due[job.name] = job.withdrawn(), over
-                self._has_some.set()
+            if may_withdraw and not is_refusal and self._add(due := self._storage.withdrawal_of(job, over)):
+                self._tell(due)
             raise
         finally:
             if job.name not in self._due:
                 self._storage.unsettled.discard(job.name)
+
+    @contextlib.contextmanager
+    def claiming(self, job: Job) -> Iterator[str]:
+        """The same for a retry that has found the job. It gives the name of its claim."""
+        attempt = replace(job, name=Name.new(job.name.key, job.name.expires_s))
+        with self.on_failure(attempt):
+            yield attempt.name.nonce
+
+    def hear(self, front: str, withdrawals: Iterable[Withdrawal]) -> None:
+        """Not from a lone coordinator's own front: once that has died, its jobs are shown without a claim."""
+        if not self._storage.unsettled.is_shared_with(front):
+            for each in withdrawals:
+                self._add(each)
 
     async def run_forever(self) -> None:
         while await self._has_some.wait():
@@ -52,11 +71,17 @@ class Withdrawals:
             if not self._due:
                 self._has_some.clear()
 
+    def _add(self, withdrawal: Withdrawal) -> bool:
+        if has_room := len(self._due) < MOST:
+            self._due[withdrawal.name] = withdrawal
+            self._has_some.set()
+        return has_room
+
     async def _withdraw(self, name: Name) -> bool:
         try:
             with contextlib.suppress(Unreadable):
-                if await self._storage.withdraw(name, *self._due[name]):
-                    await self._retire(name)
+                for gone in await self._storage.withdraw(self._due[name]):
+                    await self._retire(gone)
         except (ApiError, StoreAway) as failure:
             drop_locals(failure)
             self._due[name] = self._due.pop(name)  # The others come first.
