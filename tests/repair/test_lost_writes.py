@@ -341,3 +341,14 @@ def test_more_large_records_are_repaired_in_mongodb_than_fit_one_transaction(sha
     shared.records.update_many({"_id": {"$in": keys}}, {"$bit": {"revision": {"xor": 1}}})
     shared.repair()
     assert shared.values().items() >= values.items()
+
+
+@pytest.mark.parametrize("is_index_left", [False, True])
+def test_a_new_id_whose_row_lay_in_a_gap_is_named_and_stays_used(lone, is_index_left):
+    crash_after_deletes(lone, [], lost=[1])
+    data, left = bytearray(wal_of(lone).read_bytes()), (3, 4, 5) if is_index_left else (4, 5)
+    for at in range(32, len(data), FRAME_BYTES):
+        if b"request/last" in data[at : at + FRAME_BYTES] and int.from_bytes(data[at : at + 4]) not in left:
+            data[at : at + FRAME_BYTES] = bytes(FRAME_BYTES)
+    wal_of(lone).write_bytes(data)
+    assert "request/last" in lone.repair("--yes") and lone.values()["request/last"] == b"lost"

@@ -46,6 +46,9 @@ def go_past(
         if _stands_alone(key) and (write in lasted or (write in proven and not kind_of(key).is_passing)):
             put(key, record)
             damage.records.pop(key, None)
+    for key, checksum in proven:  # The gap may have taken all else of a new record.
+        if kind_of(key).lasts and _stands_alone(key) and not get(key):
+            damage.records.setdefault(key, Remains(checksum))
     for key in passing - {key for key, _ in lasted} - end.records.keys():
         put(key, None)
         damage.records.pop(key, None)
