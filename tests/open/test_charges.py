@@ -2,10 +2,7 @@
 
 import pytest
 
-from shoal.front import charges
 from shoal.front.accounts import use_records
-from shoal.front.charges import Meter, Tariff
-from shoal.store import base
 from tests.dispatch import test_chains
 from tests.dispatch.test_old_tickets import asked_pieces
 from tests.front.accounts.test_usage import add, started
@@ -22,7 +19,7 @@ def is_open(reason):
 
 
 @is_open("a-job-ran-after-its-503")
-async def test_a_job_costs_nothing_after_its_503_though_its_front_is_then_lost(rig, monkeypatch, clients):  # noqa: F811
+async def test_a_job_costs_nothing_after_its_503_though_its_front_is_lost_unheard(rig, monkeypatch, clients):  # noqa: F811
     await refused(outage := Outage(rig, monkeypatch), clients[0].responses.create(**job()))
     await rig.fronts[0]._jobs.runner.stop("it is lost")
     rig.fronts[1]._jobs.runner.roster.doubt()
@@ -40,20 +37,6 @@ async def test_use_that_reaches_the_store_after_three_days_is_counted(tmp_path):
     for _ in "ab":
         await use_records.sweep(store, 3 * 86_400)
     assert (await absent.read_all())["ada"]["tokens"] == 11
-
-
-@is_open("use-beyond-a-full-page-was-free")
-async def test_running_requests_that_outgrow_their_page_are_counted(tmp_path, monkeypatch):
-    monkeypatch.setattr(base, "MAX_VALUE_BYTES", 1500)
-    monkeypatch.setattr(charges, "FULL_BYTES", 600)
-    front, meters = started(MemoryStore(), tmp_path), [Meter.new("ada") for _ in range(10)]
-    for index in range(32):
-        for name, meter in enumerate(meters):
-            meter.on_opened(index, Tariff(1))
-            meter.on_tokens(index, 1)
-            front.follow(meter, 1, str(name))
-        await front.write()
-    assert (await front.read_all())["ada"]["tokens"] == 320
 
 
 @is_open("anchors-on-one-disk")

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 RETRIED_FOR_MINUTES = 1440  # As long as answers are kept. A later attempt computes its reply again, and pays.
 FULL_BYTES = 6 << 20  # Of a page's charges. The rest of its record is for those to grow in.
@@ -75,6 +76,11 @@ class Charge(msgspec.Struct, array_like=True, gc=False):
     costs: dict[int, Cost] = {}
     shares: dict[int, int] = {}  # What each reading has added to its price. They sum to that.
 
+    def __add__(self, other: "Charge") -> "Charge":
+        """With its other choices, from a later page."""
+        shares = {id: self.shares.get(id, 0) + other.shares.get(id, 0) for id in self.shares | other.shares}
+        return Charge(self.costs | other.costs, shares)
+
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_charge = msgspec.msgpack.Decoder(Charge).decode
@@ -82,28 +88,32 @@ _NOTHING = Cost()
 
 
 class Page(msgspec.Struct):
-    """An account's requests of one minute, and those for which the page before was full."""
+    """An account's requests of one minute, and the choices for which the page before was full."""
 
     changes: int = 0
     tokens: int = 0
     requests: dict[int, int] = {}  # By reading.
     charges: dict[bytes, msgspec.Raw] = {}  # Each a `Charge`, by request.
-    is_full: bool = False  # For good, so that all attempts at a request meet on the same page.
+    is_full: bool = False  # For good, so that all attempts at a choice meet on the same page.
 
-    def passes_on(self, request: bytes) -> bool:
-        """To the next minute's page."""
-        return self.is_full and bool(request) and request not in self.charges
-
-    def merge_all(self, readings: Iterable[Reading]) -> dict[int, Charge]:
-        """By reading, without those that it passes on."""
-        size_bytes, charges = sum(len(name) + len(raw) for name, raw in self.charges.items()), {}
+    def merge_all(self, readings: Iterable[Reading]) -> tuple[dict[int, Charge], list[Reading]]:
+        """Returns the charges by reading, and what it passes on to the next minute's page."""
+        size_bytes, charges, passed = sum(len(name) + len(raw) for name, raw in self.charges.items()), {}, []
         for each in readings:
             self.is_full |= size_bytes >= FULL_BYTES
-            if not self.passes_on(request := each.request):
-                size_bytes -= self._size_bytes(request)
-                charges[each.id] = self.merge(each)
-                size_bytes += self._size_bytes(request)
-        return charges
+            if self.is_full and each.request:
+                if not (held := self.charge_of(each.request).costs):
+                    passed.append(each)
+                    continue
+                if rest := {index: cost for index, cost in each.costs.items() if index not in held}:
+                    passed.append(replace(each, costs=rest, requests=0))
+                    each = replace(
+                        each, costs={index: each.costs[index] for index in each.costs.keys() & held}
+                    )
+            size_bytes -= self._size_bytes(each.request)
+            charges[each.id] = self.merge(each)
+            size_bytes += self._size_bytes(each.request)
+        return charges, passed
 
     def _size_bytes(self, request: bytes) -> int:
         return len(request) + len(self.charges[request]) if request in self.charges else 0
@@ -285,7 +295,7 @@ class Meter:
     @property
     def last_reading(self) -> Reading | None:
         """Once it has all its tokens: a copy for others to keep, if it has a page."""
-        return msgspec.structs.replace(self.reading, limit=0, charged=0) if self.reading.request else None
+        return replace(self.reading, limit=0, charged=0) if self.reading.request else None
 
     def reading_if_shown(self, cached_tokens: Sequence[int | None]) -> Reading | None:
         """Its last one, for its answer to carry. Another attempt's answer may yet be the stored one."""

@@ -48,3 +48,19 @@ async def test_a_retry_finds_its_prompts_price_beyond_a_full_page(tmp_path):
     await use_records.make_sure_of(store, [meter.last_reading])
     assert (await front.paid_prompts("ada", 1, "id"))[0].price == 30
     assert (await use_records.read_all(store))["ada"]["tokens"] == 130
+
+
+async def test_running_requests_that_outgrow_their_page_and_their_retries_pay_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(charges, "FULL_BYTES", 600)
+    store = MemoryStore()
+    for tokens, indices in (1, range(32)), (3, range(31, -1, -1)):
+        front, meters = Usage(store, "c0", tmp_path), [Meter.new("ada") for _ in range(10)]
+        for index in indices:
+            for name, meter in enumerate(meters):
+                meter.on_opened(index, Tariff(1))
+                meter.on_tokens(index, tokens)
+                front.follow(meter, 1, str(name))
+            await front.write()
+        assert (await front.read_all())["ada"]["tokens"] == 320 * tokens
+        assert [meter.reading.charged for meter in meters] == [32 if tokens == 1 else 64] * 10
+        assert len(await front.paid_prompts("ada", 1, "0")) == 32

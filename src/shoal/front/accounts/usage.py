@@ -104,9 +104,12 @@ class Usage:
         """By choice, for a retry. If it finds them cached, that must not take their price back."""
         if account == ANONYMOUS.name:
             return {}
-        while (page := await self._page(account, minute)).passes_on(name := _name(request)):
+        costs: dict[int, Cost] = {}
+        while True:
+            costs |= (page := await self._page(account, minute)).charge_of(_name(request)).costs
+            if not page.is_full:
+                return {index: Cost(cost.prompt) for index, cost in costs.items()}
             minute += 1
-        return {index: Cost(cost.prompt) for index, cost in page.charge_of(name).costs.items()}
 
     async def _page(self, account: str, minute: int) -> Page:
         return await self._pages.get(

@@ -82,30 +82,32 @@ async def merge(
     pages: dict[int, Page] = {}
     charges: dict[int, Charge] = {}
     while own:
-        pages[minute], merged = await _merge_page(store, _page_key(account, minute), own, fresh)
-        charges |= merged
-        own, minute = [each for each in own if each.id not in merged], minute + 1
+        pages[minute], merged, own = await _merge_page(store, _page_key(account, minute), own, fresh)
+        charges |= {id: charges[id] + each if id in charges else each for id, each in merged.items()}
+        minute += 1
     return pages, charges
 
 
 async def _merge_page(
     store: Store, key: str, own: list[Reading], fresh: Container[int]
-) -> tuple[Page, dict[int, Charge]]:
+) -> tuple[Page, dict[int, Charge], list[Reading]]:
     """A reading whose id a restore has forgotten adds nothing, since its retry pays in another page.
 
     The `fresh` readings' ids were just bound in this very store. So was any that the page knows.
     """
     charges: dict[int, Charge] = {}
+    passed: list[Reading] = []
     doubted: list[Reading] = []
     bound: set[int] = set()
 
     def merging(page: Page) -> Page:
-        nonlocal charges, doubted
+        nonlocal charges, passed, doubted
         sure, doubted = list[Reading](), []
         for each in own:
             is_known = not each.id_key or each.request in page.charges or each.id in fresh or each.id in bound
             (sure if is_known or page.is_full else doubted).append(each)
-        charges = page.merge_all(sure) | {each.id: Charge() for each in doubted}
+        charges, passed = page.merge_all(sure)
+        charges |= {each.id: Charge() for each in doubted}
         return page
 
     page = await _change(store, key, Page, merging)
@@ -115,7 +117,7 @@ async def _merge_page(
         bound.update(each.id for each, is_bound in zip(some, answers, strict=True) if is_bound)
     if bound:
         page = await _change(store, key, Page, merging)
-    return page, charges
+    return page, charges, passed
 
 
 async def count(store: Store, account: str, pages: dict[int, Page]) -> None:
