@@ -11,4 +11,6 @@ That alone would leave the new key open until the last folder starts. So while f
 
 **Tests.** `test_only_the_operators_later_choice_opens_an_account_that_a_late_folder_closes` in `tests/store/endings/test_accounts.py`, and `tests/front/accounts/test_keys.py`.
 
-**What remains.** `shoal store reinstate NAME` during the wait is the operator's word that the backup's account is right, key and all. The late folder then ends that key.
+**Reinstating by name** had the same hole: the backup's key worked in open fleets until the late folder ended it. During the wait it is now refused beside a closed fleet, unless the account is closed-only already.
+Both checks also ask the folder's last state, since the fleet may have been closed after the backup. Serving such an account as closed-only meanwhile would have needed another mark in its record, and would fail its chats too.
+The test is `test_beside_a_closed_fleet_no_open_account_is_reinstated_during_the_wait` in `tests/store/endings/test_awaited.py`.

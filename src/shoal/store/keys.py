@@ -100,6 +100,13 @@ async def suspended_accounts(store: Store, rollback: str | None = None) -> list[
     ]
 
 
+async def open_accounts(store: Store, names: Collection[str]) -> list[str]:
+    """Those of them whose requests any fleet may see."""
+    found = {name: _fields(record.value) for name in names if (record := await store.get(PREFIX + name))}
+    accounts = {name: msgspec.convert(each["account"], dict[str, object]) for name, each in found.items()}
+    return [name for name, account in accounts.items() if not account.get("closed_only")]
+
+
 async def reinstate(store: Store, names: Collection[str]) -> None:
     if unknown := set(names).difference(await suspended_accounts(store)):
         raise BadInput(f"the account {min(unknown)!r} has no suspended key")

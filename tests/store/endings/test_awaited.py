@@ -12,7 +12,9 @@ from shoal.cli.store import accounts as commands
 from shoal.cluster.endings import awaited
 from shoal.cluster.endings.entries import Deleted
 from shoal.cluster.endings.folder import Folder
+from shoal.cluster.fleets import CARDS_PREFIX, Card, Fleet
 from shoal.cluster.state import SAVED_NAME, STATE_KEY
+from shoal.errors import BadInput
 from shoal.front.accounts.keys import Account
 from shoal.repair.damage import Damage, Remains
 from shoal.repair.plan import plan
@@ -86,6 +88,29 @@ async def test_the_operator_may_vouch_for_one_key_or_give_the_folders_up(tmp_pat
     assert await works(store, revoked)
     await Coordinator(tmp_path, "a", store).serve()
     assert not await works(store, revoked) and not await withholds(store)
+
+
+@pytest.mark.parametrize("is_in_store", [False, True])
+async def test_beside_a_closed_fleet_no_open_account_is_reinstated_during_the_wait(
+    tmp_path, forced, is_in_store
+):
+    store, good, _, command = forced
+    closed = await accounts(store).create(Account("bob", closed_only=True))
+    await identity.set_back(store, "again")
+    fleet = Fleet(name="members", is_closed=True)
+    if is_in_store:
+        await store.put_if_absent(CARDS_PREFIX + fleet.name, msgspec.msgpack.encode(Card(fleet)))
+    else:
+        (tmp_path / "c" / SAVED_NAME).write_bytes(
+            msgspec.msgpack.encode(replace(FIRST_STATE, fleets=(fleet,)))
+        )
+    with pytest.raises(BadInput, match="a, b may know that 'ada' is for closed fleets only"):
+        await command("reinstate", ("bob", "ada"), False)
+    await command("reinstate", ("bob",), False)
+    assert await works(store, closed) and not await works(store, good)
+    await command("stop_waiting")
+    await command("reinstate", ("ada",), False)
+    assert await works(store, good)
 
 
 async def test_a_steward_that_is_killed_as_it_ends_the_wait_still_reinstates(tmp_path, forced):

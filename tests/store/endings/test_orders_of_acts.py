@@ -11,7 +11,7 @@ import pytest
 
 from shoal.cli.store import forcing
 from shoal.cluster import bans
-from shoal.cluster.endings import awaited
+from shoal.cluster.endings import awaited, effects
 from shoal.cluster.endings.entries import Deleted, Listed
 from shoal.front.accounts.keys import Account, Limits
 from shoal.front.errors import ApiError
@@ -170,3 +170,31 @@ async def test_a_restore_under_a_slow_clock_keeps_its_bans_against_a_lost_store(
     await Coordinator(tmp_path, "a", store).copy()
     await blank(store, "y", True)
     assert (await bans.read(store)).blanked == {"x", "y"}
+
+
+async def restored_under_a_slow_clock(folder, lose):
+    """A store that knows nothing of the one that `lose` was given, whose clock was a day further on."""
+    await Coordinator(folder, "a", first := MemoryStore(), bootstrap=True).serve()
+    await accounts(first).create(Account("ada"))
+    await back_up(first, folder / "backup", "credit/", "credit/head")
+    with patch("time.time", return_value=time.time() + 86_400):
+        await restore(lost := MemoryStore(), folder / "backup")
+    await lose(lost)
+    await restore(store := MemoryStore(), folder / "backup")
+    return store
+
+
+async def test_nor_does_a_later_folder_with_more_of_that_store_lift_them(tmp_path):
+    async def lose(lost):
+        for folder, names in ("a", "w"), ("b", "zyx"):
+            for name in names:
+                await endings_in(lost).enforce(Listed("blanked", name, False))
+            await Coordinator(tmp_path, folder, lost).copy()
+
+    store = await restored_under_a_slow_clock(tmp_path, lose)
+    await endings_in(store).enforce(Listed("blanked", "x", True))
+    for folder in "ab":
+        await effects.repeat(tmp_path / folder, store)
+    assert (await bans.read(store)).blanked == {"x"}
+    await endings_in(store).enforce(Listed("blanked", "x", False))
+    assert not (await bans.read(store)).blanked

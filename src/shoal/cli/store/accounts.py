@@ -1,6 +1,7 @@
 """The commands that give a key or an identity back to its owner."""
 
 import re
+from collections.abc import Collection
 from functools import partial
 
 import click
@@ -31,9 +32,21 @@ def reinstate(accounts: tuple[str, ...], everyone: bool, config: Settings) -> No
         with_store(config, awaited.reinstate_when_over)
         click.echo(f"Reinstated {' '.join(names)}. Their keys work once all coordinators have started.")
     elif names:
+        with_store(config, partial(_check_fleets, config, names))
         with_store(config, lambda store: keys.reinstate(store, names))
         click.echo(f"Reinstated {' '.join(names)}. Their keys work within 5 s.")
     tell_of_suspended_keys(config)
+
+
+async def _check_fleets(config: Settings, names: Collection[str], store: Store) -> None:
+    wait = await _wait_of(config, store)
+    is_in_doubt = wait.withholds and await awaited.has_closed_fleet(store, config.dir)
+    if is_in_doubt and (doubted := await keys.open_accounts(store, names)):
+        raise BadInput(
+            f"the folders of {', '.join(sorted(wait.away))} may know that {doubted[0]!r} is for closed "
+            "fleets only: start those coordinators, or run `shoal keys rotate` with --closed-only or "
+            "--any-fleet"
+        )
 
 
 @click.command("stop-waiting")

@@ -5,9 +5,11 @@ an old copy. So those are withheld until all have met the store, or the operator
 """
 
 from collections.abc import Callable
+from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
+from shoal.cluster.fleets import read_fleets
 from shoal.cluster.state import read_all_members, read_saved
 from shoal.cluster.stores import is_embedded
 from shoal.config.settings import Settings
@@ -54,6 +56,12 @@ async def read(store: Store, found: StoreIdentity | None) -> Awaited:
     if found.beats:  # An earlier release has served it.
         return Awaited("")
     return Awaited(found.id, noted.away.union(await read_all_members(store)))
+
+
+async def has_closed_fleet(store: Store, folder: Path) -> bool:
+    """If so, an awaited folder may know that an account is for closed fleets only."""
+    known = saved.fleets if (saved := read_saved(folder)) else ()
+    return any(fleet.is_closed for fleet in (*known, *await read_fleets(store)))
 
 
 async def begin(store: Store, settings: Settings) -> None:

@@ -74,13 +74,14 @@ async def _outrank(store: Store, found: identity.StoreIdentity, latest: Latest) 
     if not found.begun or lost < first or lost < await pages.next_stamp(store):
         return
     listed = await bans.read(store)
+    top = (lost // FIRST_STAMP + 1) * FIRST_STAMP  # Another folder may have more of that store's entries.
     own = [
-        Entry(Listed(on, name, True), stamp=lost + 1, is_rehearsed=found.is_trial)
+        Entry(Listed(on, name, True), stamp=top, is_rehearsed=found.is_trial)
         for on, name in listed.entries()
-        if first <= listed.stamps.get(f"{on} {name}", 0) <= lost + 1
+        if first <= listed.stamps.get(f"{on} {name}", 0) <= top
     ]
     await apply_orders(store, own)
-    await pages.append(store, own, above=lost + 1)
+    await pages.append(store, own, above=top - 1)
 
 
 async def _latest(folder: Path, found: identity.StoreIdentity) -> Latest:

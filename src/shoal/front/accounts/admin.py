@@ -12,8 +12,8 @@ from aiohttp import web
 from shoal.cluster import bans, trials
 from shoal.cluster.admin_keys import REPLACED, is_replaced
 from shoal.cluster.bans import Bans
+from shoal.cluster.endings.awaited import has_closed_fleet
 from shoal.cluster.endings.entries import Listed
-from shoal.cluster.fleets import read_fleets
 from shoal.front.accounts.keys import Account, Accounts, Limits
 from shoal.front.accounts.shares import ShareTerms
 from shoal.front.accounts.usage import Usage
@@ -100,7 +100,7 @@ class AdminRoutes:
 
     async def _may_lack_closed_only(self) -> bool:
         is_waiting = await patiently(self._folder_wait.holds)
-        return is_waiting and any(fleet.is_closed for fleet in await read_fleets(self._store))
+        return is_waiting and await has_closed_fleet(self._store, self._folder)
 
     async def _revoke(self, request: web.Request) -> web.Response:
         await self.admit(request)
