@@ -62,9 +62,9 @@ A later reading (model-run) found a fix left to try for each of these. Those tha
 | --- | --- |
 | An upgrade charged open requests twice | [Fixed](bugs/an-upgrade-charged-open-requests-twice.md), but for the row below |
 | An old import kept wrong weights | [Fixed](bugs/an-old-import-kept-wrong-weights.md) |
-| A job ran after its 503 | [It is withdrawn](bugs/a-job-ran-after-its-503.md). Open if its front is lost or stays cut off |
+| A job ran after its 503 | [It is withdrawn](bugs/a-job-ran-after-its-503.md). Open if every front that knows of it is lost or stays cut off |
 | A paused 0.2.0 could answer in the fence's gap | [Fixed where MongoDB has a password](bugs/a-cut-off-release-could-log-in.md) |
-| Use was free beyond a full page, or two days late | [Full pages pass requests on](bugs/use-beyond-a-full-page-was-free.md). Open for late use, and for requests that outgrow their page |
+| Use was free beyond a full page, or two days late | [Full pages pass requests on](bugs/use-beyond-a-full-page-was-free.md). Open for late use |
 | Calls go unpaid after a lost disk and a new secret | Open. [Anchors in the ledger were too large](bugs/anchors-on-one-disk.md) |
 | An answer whose only disk is away gets 410 once its version has retired | Open. [Keeping the version was tried](bugs/unsaved-answer-on-one-disk.md#keeping-the-version) |
 

@@ -440,7 +440,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A worker that had changed its fleet never claimed some receipts](a-moved-worker-could-not-claim.md)
 - [Calls go unpaid after a lost disk and a new secret (open)](anchors-on-one-disk.md)
 - [Needless claims after an overload](needless-claims-after-an-overload.md)
-- [One damaged record of the ledger loses confirmed credit](one-damaged-record-loses-credit.md)
+- [One damaged record of the ledger lost confirmed credit](one-damaged-record-loses-credit.md)
 - [A damaged twin stopped all credit](a-damaged-twin-stopped-all-credit.md)
 - [A repair took a stale twin, and lost credit](a-stale-twin-lost-credit.md)
 
@@ -542,6 +542,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Reinstating many accounts held up the last coordinator to start](reinstating-held-up-the-last-coordinator.md)
 - [A bad sector of the WAL lost sound records](a-bad-sector-of-the-wal-lost-sound-records.md)
 - [A gap in the WAL brought back a pause of jobs](a-gap-brought-back-a-pause.md)
+- [A gap in the WAL, or a restore, brought back a refused batch](a-refused-batch-came-back.md)
+- [A repair did not name an id of which only the checksum was left](a-gap-left-only-an-ids-checksum.md)
 - [A repair revived a volunteer's key that damage had hidden](damage-hid-a-key-from-its-end.md)
 - [A delete by a damaged index did nothing, or took another record](a-delete-trusted-the-index.md)
 - [A repair brought back use and jobs that a restore had forgotten](a-repair-undid-a-restore.md)

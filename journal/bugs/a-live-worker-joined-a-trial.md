@@ -10,4 +10,4 @@
 
 **Test.** The one with `counts_as_silence` in `tests/front/fleets/test_devices.py`, and that with `front_url` in `tests/cluster/test_fleets.py`. The tester's script needed `--trial` in its set-up's publish, and is otherwise unchanged.
 
-**Cost and what is left.** Workers of 0.4.0 still have this bug.
+**Cost and what is left.** Workers of 0.4.0 still have this bug (`tests/open/test_trials.py`). A trial could hide its dispatchers from them. But one that an operator gave the trial's URL sends the very same request, and must keep working.

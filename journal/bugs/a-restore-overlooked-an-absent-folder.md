@@ -12,4 +12,5 @@
 
 **Cost.** A coordinator that was retired since the last restore is awaited too. The commands name it, and `shoal store stop-waiting` ends that.
 
-**What remains.** If a coordinator first served after the backup, and the store and all other folders are lost, nothing knows its name.
+**What remains.** If a coordinator first served after the backup, and the store and all other folders are lost, nothing knows its name (`tests/open/test_store.py`).
+The settings' `store_members` might. But a member need not be a coordinator, so the wait for one that is none would never end.

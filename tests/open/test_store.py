@@ -2,18 +2,24 @@
 
 import contextlib
 import secrets
+import shutil
 
 import pytest
 
-from shoal.ledger import records
+from shoal.cluster.endings import effects
+from shoal.front.accounts.keys import Limits
+from shoal.front.ids import records as ids
 from shoal.store import identity
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
-from tests.repair.conftest import lone  # noqa: F401
-from tests.repair.test_credit import keys_of, live, repaired
+from tests.store.endings.test_awaited import cluster, withholds
+from tests.store.endings.test_copies import works
+from tests.store.endings.test_orders_of_acts import restored_under_a_slow_clock
 from tests.store.members import TIMEOUT_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
+from tests.store.test_identity import Coordinator
 from tests.store.test_replacing import server  # noqa: F401
+from tests.store.test_restores import accounts, restored_copy
 from tests.upgrade.old_calls import binds_anew
 from tests.upgrade.test_fence import USED, Site
 
@@ -74,8 +80,33 @@ def test_an_old_release_binds_no_id_under_store_uri_between_the_fences_two_comma
     assert not binds_anew(site.old, USED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger has only one copy of a batch")
-async def test_no_one_damaged_record_loses_confirmed_credit(lone, tmp_path, monkeypatch):  # noqa: F811
-    ledger = await live(tmp_path, monkeypatch, hours=[1, 20, 31, 40, 51, 60, 71, 76])
-    for key in keys_of(ledger, records.BATCHES):
-        assert (await repaired(ledger, lone, [key], None))[0] == ledger.earned
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the store that was lost had it")
+async def test_an_id_that_was_bound_after_the_backup_stays_bound_through_a_restore(tmp_path):
+    store, _ = await cluster(tmp_path, "a")
+    restored = await restored_copy(store, tmp_path)
+    await store.put_if_absent(key := ids.PREFIX + "later", b"first answer")
+    await Coordinator(tmp_path, "a", store).copy()
+    await Coordinator(tmp_path, "a", restored).copy()
+    assert (await restored.put_if_absent(key, b"second answer")).value == b"first answer"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing that is left knows its name")
+async def test_a_restore_waits_for_a_coordinator_that_first_served_after_the_backup(tmp_path):
+    store, _ = await cluster(tmp_path, "a")
+    restored = await restored_copy(store, tmp_path)
+    await Coordinator(tmp_path, "b", store).copy()
+    await Coordinator(tmp_path, "a", store).copy()
+    shutil.rmtree(tmp_path / "a")
+    await Coordinator(tmp_path, "a", restored).serve()
+    assert await withholds(restored)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only clocks order two restores of one backup")
+async def test_a_lost_revocation_ends_no_key_from_after_a_restore_under_a_slow_clock(tmp_path):
+    async def lose(lost):
+        await accounts(lost, tmp_path / "b").revoke("ada")
+
+    store = await restored_under_a_slow_clock(tmp_path, lose)
+    key = await accounts(store).rotate("ada", Limits())
+    await effects.repeat(tmp_path / "b", store)
+    assert await works(store, key)
