@@ -59,7 +59,7 @@ async def chatting(url, sessions, words=4, max_tokens=200):
 
 
 @contextlib.contextmanager
-def emulated(folder, devices, chats, model=None):
+def emulated(folder, devices, chats, model=None, options=()):
     """Gives the URL of a cluster with emulated devices, under load."""
     usual = SMOKE["devices"][1] | {"count": 32, "slow_rate": 0}
     scenario = SMOKE | {
@@ -71,7 +71,7 @@ def emulated(folder, devices, chats, model=None):
     long_replies = SMOKE["chats"][0] | {"reply_tokens": [200, 400], "deadline_s": 600, "retry_rate": 0}
     scenario |= {"devices": [usual | devices], "chats": [long_replies | chats]}
     (folder / "scenario.toml").write_text(tomli_w.dumps(scenario))
-    command = [*SHOAL, "bench", folder / "scenario.toml", "--out", folder / "out", "--cores", "2"]
+    command = [*SHOAL, "bench", folder / "scenario.toml", "--out", folder / "out", "--cores", "2", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
         try:
             yield next(line for line in bench.stdout if "ready after" in line).split()[-1]
@@ -115,7 +115,8 @@ async def test_a_busy_dispatcher(tmp_path, proofs):
         "hot_share": 0.05,
         **proofs,
     }
-    with emulated(tmp_path, quick, {"sessions": 100}, many_picks) as url:
+    # One process needs more time to make the devices' compact proofs than the dispatcher to check them.
+    with emulated(tmp_path, quick, {"sessions": 100}, many_picks, ["--fleet-processes", "4"]) as url:
         await until_it_says(url, r"^Dispatcher c0/dispatcher-\d is the limit")
 
 
