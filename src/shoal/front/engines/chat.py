@@ -358,6 +358,11 @@ class RemoteChat:
             return ReplyProgress(self.tokens[: self._digested], self._digest, engine, mirror, cost)
         return ReplyProgress([], FIRST_DIGEST, engine, mirror, cost) if cost.prompt else None
 
+    @property
+    def may_be_refused(self) -> bool:
+        """At its turn, if it can no longer end by its deadline."""
+        return self.status < Status.RUNNING and not self._has_started and self.start.timeout_s < math.inf
+
     def missing_slice(self, uncovered: Container[str]) -> str | None:
         """An engine that reaches less than another is believed only if the leader agrees."""
         is_doubted = self._stream and self._stream.engine.is_behind
