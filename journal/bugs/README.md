@@ -75,6 +75,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 ## Request ids and stored answers
 
+- [A 429 at a chat's turn used up its id, and could be charged](a-late-429-used-up-its-id.md)
 - [A front that had just started could call an old id gone](a-front-without-a-map-said-gone.md)
 - [A reply could go on from a token that had come without its digest](a-reply-went-on-without-its-digest.md)
 - [A retry was charged for its whole chat again](retry-charged-again.md)
@@ -677,6 +678,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A test took an event for a token](a-test-took-an-event-for-a-token.md)
 - [The black-box check's devices went mute](the-checks-devices-went-mute.md)
 - [A host stopped the black-box check](a-host-stopped-the-black-box-check.md)
+- [The emulator was busier than the busy dispatcher](the-emulator-was-the-busiest.md)
 - [The black-box judge excused too much](the-judge-excused-too-much.md)
 - [The judge took a probe for the next call](the-judge-took-a-probe-for-a-call.md)
 - [One stranger could end, fill or stall a carrier](strangers-against-a-carrier.md)

@@ -1,9 +1,23 @@
 # A key that another choice lists became a number
 
-**Found by** a model-run tester, at `8f7715eb`. `b11a650b` has it too. **It is open, and no fix has been tried.**
+**Found by** a model-run tester, at `8f7715eb`. `b11a650b` has it too.
 
-One choice of a tool takes any key as a string, through `additionalProperties`. Another lists `port` as an integer. With arguments between tags, a call of the first gets `8080` as a number, or 422 if the tool is strict.
+One choice of a tool takes any key as a string, through `additionalProperties`. Another lists `port` as an integer. With arguments between tags, a call of the first got `8080` as a number, or 422 if the tool was strict.
 
-`listing` in `kinds.py` leaves out the choices that don't list a key. The fix to try: count their `additionalProperties` as that key's schema.
+**Cause.** A key's types came only from the choices that list it.
 
-**Test.** `tests/open/test_arguments.py`, which is expected to fail.
+**The same mistake elsewhere.** A key that matches one of `patternProperties` got the types of all the patterns, and any type if other keys were free. So `s_zip` became a number under `{"^s_": {"type": "string"}}`, in a tool with no choices at all.
+
+**Fix.** A choice counts for a key if it lists it, or gives other keys a type. A value whose type may come from its key's pattern waits for the whole call, and is then checked against the schema, as those of unions are.
+
+| Option | Verdict |
+| --- | --- |
+| Count every choice | A choice that says nothing of other keys allows any type. Every union that Pydantic writes would then stop streaming its strings |
+| Count choices that give other keys a type | Chosen. By itself, it would make a number of a listed string if a map of numbers suits the call too. So of equal choices, the one that lists more keys wins |
+| Match the patterns as each key arrives | The grammar and the reader would both have to, and clients' patterns would run outside a reply's budget |
+
+**Cost.** Such calls' arguments are streamed only once they are whole.
+
+**Two leads were mended with it.** `typing.Optional[str]` and `Union[str, None]` were read as any type. And a hash such as `12e4567` was read as a number where its key takes strings too, which gave 422 since no grammar takes such an exponent.
+
+**Tests.** In `tests/model/test_settling.py`: four cases, and 40 random unions, of which 24 failed before. The leads are in `test_every_tag.py`.

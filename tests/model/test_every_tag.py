@@ -199,10 +199,20 @@ def test_a_hash_is_no_number_with_a_huge_exponent(toy, strict, text):  # noqa: F
     assert model.reply(model.calls(calls))[2] == calls
 
 
+@pytest.mark.parametrize("name", WITH_TAGS)
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_hash_is_a_string_where_its_one_key_takes_numbers_too(toy, name, strict):  # noqa: F811
+    model = Model(toy, name, [tool("f", choice("a", v={"type": ["string", "number"]}), strict)])
+    for value in "12e4567", "12e4567890123456789012345", 1e300:
+        calls = [("f", {"op": "a", "v": value})]
+        assert model.reply(model.calls(calls))[2] == calls
+
+
 LISTED = ["STRING", "null"], ["str", "None"], "str, optional", "str | None"
+PYTHONS = "Optional[str]", "typing.Optional[str]", "Union[str, None]", "typing.Union[str, NoneType]"
 
 
-@pytest.mark.parametrize("spelled", [*LISTED, "Optional[str]", "str, optional, default='a, int'"])
+@pytest.mark.parametrize("spelled", [*LISTED, *PYTHONS, "str, optional, default='a, int'"])
 def test_a_string_stays_one_however_its_types_are_spelled(toy, spelled):  # noqa: F811
     model = Model(toy, "keyed", [tool("find", {"properties": {"zip": {"type": spelled}}})])
     calls = [("find", {"zip": "90210"}), ("find", {"zip": None})]

@@ -73,6 +73,24 @@ CASES = {
         {"op": "b", "v": 7},
     ),
     "one key's constants": (own({"enum": ["1", 2]}), {"v": "1", "w": 2}),
+    "a key that only another choice lists": (
+        {"anyOf": [choice("a") | {"additionalProperties": TEXT}, choice("b", v=INTEGER)]},
+        {"v": "8080"},
+        {"op": "b", "v": 8080},
+    ),
+    "a key that both choices take": (
+        {"anyOf": [choice("a") | {"additionalProperties": INTEGER}, choice("a", v=TEXT)]},
+        {"v": "7"},
+        {"v": 7, "w": 7},
+    ),
+    "keys' patterns": (
+        choice("a") | {"patternProperties": {"^s_": TEXT, "^n_": INTEGER}},
+        {"s_zip": "90210", "n_zip": 90210, "s_on": "true"},
+    ),
+    "a pattern among any keys": (
+        choice("a", s_own={}) | {"patternProperties": {"^s_": TEXT}, "additionalProperties": True},
+        {"s_own": "1", "s_zip": "90210", "n": 7},
+    ),
 }
 
 
@@ -85,6 +103,24 @@ def test_a_string_stays_one_if_no_choice_takes_it_as_a_number(toy, name, strict,
     for arguments in valid:
         calls = [("f", {"op": "a"} | arguments)]
         assert json.dumps(model.reply(model.calls(calls))) == json.dumps(["", "", calls])
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_value_has_its_type_wherever_its_choice_gives_one(toy, seed):  # noqa: F811
+    rng, values = random.Random(seed), {"string": "12", "integer": 12, "boolean": True}
+    choices, calls = [], []
+    for op in "abc":
+        types = {key: {"type": rng.choice([*values])} for key in "xyz"}
+        other, matched, listed = rng.sample([*types], 3)
+        patterns = {"patternProperties": {f"^{matched}$": types[matched]}}
+        others = {"additionalProperties": types[other]}
+        more, keys = rng.choice(
+            [({}, []), (patterns, [matched]), (others, [other]), (patterns | others, [matched, other])]
+        )
+        choices.append(choice(op, **{listed: types[listed]}) | more)
+        calls.append(("f", {"op": op} | {key: values[types[key]["type"]] for key in (*keys, listed)}))
+    model = Model(toy, rng.choice(WITH_TAGS), [tool("f", {"anyOf": choices}, seed % 2 == 1)])
+    assert json.dumps(model.reply(model.calls(calls))) == json.dumps(["", "", calls])
 
 
 @pytest.mark.parametrize("case", ["one key's choices", "one key's types"])

@@ -32,7 +32,7 @@ _JSON_WORDS = {
     "null": "null",
     "boolean": "true|false",
     "integer": "-?(0|[1-9][0-9]*)",
-    "number": r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][-+]?[0-9]+)?",
+    "number": r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][-+]?[0-9]{1,3})?",  # A hash may have a longer exponent.
 }
 _WORDS_OF_BOTH = _JSON_WORDS | {"null": "null|None", "boolean": "[tT]rue|[fF]alse"}
 _BRACKETS = {"array": r'\[[ \t\r\n]*[-0-9"{tfn\[\]]', "object": r'\{[ \t\r\n]*["}]'}

@@ -1,7 +1,8 @@
 """Arguments between tags, if their tool has several choices, which give one key different types.
 
 Any later key may show which choice is meant. So such a value is read as a string until its call is whole.
-So is one whose key takes only some numbers, and strings of a pattern, a length or listed digits.
+So is one whose key takes only some numbers, and strings of a pattern, a length or listed digits,
+and one whose type comes from a pattern that its key matches.
 """
 
 import json
@@ -36,14 +37,14 @@ class Choice(msgspec.Struct, frozen=True, omit_defaults=True):
 def settled(arguments: str, choices: list[Choice], tags: Tags, schema: str, rules: Rules) -> str:
     """By a reading that the tool's `schema` takes, or else by the choice that they miss by least.
 
-    Of equals, by one that reads more of them as other than strings.
+    Of equals, by one that lists more of the keys, and then by one that reads fewer values as strings.
     """
     try:
         members = {key: bytes(value).decode() for key, value in _decode_members(arguments).items()}
     except (msgspec.DecodeError, RecursionError):
         return arguments  # Its last check refuses it.
     readings = [(_read(members, choice, tags), choice) for choice in choices]
-    readings.sort(key=lambda each: (_misses(*each), [*map(_kind, each[0].values())].count("string")))
+    readings.sort(key=lambda each: (_misses(*each), _doubts(*each)))
     best, choice = readings[0]
     open_keys = {key for each, _ in readings for key in members if each[key] != members[key]}
     if open_keys and not _HUGE_EXPONENT.match(arguments):
@@ -106,6 +107,10 @@ def _misses(members: dict[str, str], choice: Choice) -> tuple[int, int, int]:
     mistyped = sum(_kind(value) not in _kinds(choice, key) for key, value in members.items())
     outside = sum(_is_outside(value, choice, key) for key, value in members.items())
     return wrong, mistyped + sum(key not in members for key in choice.required), outside
+
+
+def _doubts(members: dict[str, str], choice: Choice) -> tuple[int, int]:
+    return len(members.keys() - choice.kinds), [*map(_kind, members.values())].count("string")
 
 
 def _is_outside(value: str, choice: Choice, key: str) -> bool:

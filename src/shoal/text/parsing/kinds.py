@@ -1,5 +1,6 @@
 """The types of a tool's keys, for arguments between tags. Both the grammar and the reader go by these."""
 
+import itertools
 import json
 import re
 from collections.abc import Sequence
@@ -65,13 +66,17 @@ class _Keys(Document):
             raise TooIntricate
         found: Kinds = {}
         open_keys = []
+        maps = [any(map(_gives_other_keys_types, case)) for case in cases]
         for key in keys:
             self._rules.spend(len(cases) // _KEYS_A_STEP)
-            listing = [case for case, own in zip(cases, listed, strict=True) if key in own] or cases
+            typing = (is_map or key in own for is_map, own in zip(maps, listed, strict=True))
+            listing = cases if key == OTHER_KEYS else list(itertools.compress(cases, typing))
             allowed = [self._kinds(case, key) for case in listing]
             met = {kind for each in allowed for kind in each}
             differs = any("string" in each and met != set(each) for each in allowed)
-            if may_wait and (differs or self._bounds_decide(listing, key, met)):
+            if may_wait and (
+                differs or _names_decide(listing, met) or self._bounds_decide(listing, key, met)
+            ):
                 found[key] = "string", UNSETTLED
                 open_keys.append(key)
             elif met and not is_strict and "string" not in met:
@@ -133,6 +138,17 @@ class _Keys(Document):
     def _says_no_type(self, choice: Schema) -> bool:
         keywords = super()._keywords(choice)
         return keywords == Keywords(required=keywords.required)
+
+
+def _gives_other_keys_types(keywords: Keywords) -> bool:
+    """A choice that takes any value under any key says nothing of a key that another one lists."""
+    others = keywords.additionalProperties
+    return bool(keywords.patternProperties or (isinstance(others, dict) and others))
+
+
+def _names_decide(cases: list[Case], met: set[str]) -> bool:
+    """Whether only the pattern that a key matches can say if its value is a string."""
+    return met > {"string"} and any(each.patternProperties for case in cases for each in case)
 
 
 def _may_ask_for_digits(case: Case) -> bool:
