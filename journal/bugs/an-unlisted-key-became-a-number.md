@@ -9,6 +9,7 @@ One choice of a tool takes any key as a string, through `additionalProperties`. 
 **The same mistake elsewhere.** A key that matches one of `patternProperties` got the types of all the patterns, and any type if other keys were free. So `s_zip` became a number under `{"^s_": {"type": "string"}}`, in a tool with no choices at all.
 
 **Fix.** A choice counts for a key if it lists it, or gives other keys a type. A value whose type may come from its key's pattern waits for the whole call, and is then checked against the schema, as those of unions are.
+That alone left 16 of the 20 strict random unions refused, since the grammar kept other choices' keys out of a map. A map now names them too.
 
 | Option | Verdict |
 | --- | --- |

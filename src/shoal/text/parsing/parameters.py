@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from shoal.text.parameters import OTHER_KEYS, PADDED, UNSETTLED, Kinds, Tags
@@ -34,10 +35,17 @@ class Parameters(Values):
         """Between a value and each of its tags."""
         return self._break if "string" in read_as and PADDED not in read_as else "SPACE"
 
+    def _named_keys(self, case: Case) -> list[str]:
+        """A map may hold a key that another choice lists, which is then read by that key's types."""
+        is_map = any(
+            each.patternProperties or each.additionalProperties not in (UNSET, False) for each in case
+        )
+        return super()._named_keys(case) + [key for key in self._read_as if is_map and key != OTHER_KEYS]
+
     def _member(self, key: str, name: str | None, value: str) -> str:
         tags = self._tags
         gap = "" if tags.is_typed else self._gap(self._kinds_of(name))
-        if name is None:  # Another choice of the schema may list a key, which is then read by its own types.
+        if name is None:  # It is none of those that have types of their own.
             listed = self._rules.either(map(self._strings.literal, self._read_as))
             key = rf"({key} & /[^{tags.not_in_keys}\n]*/ & ~{listed})"
         after = " SPACE ".join(map(exactly, tags.after_key))

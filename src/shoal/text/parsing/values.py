@@ -169,7 +169,7 @@ class Values:
 
     def _object(self, case: Case) -> str | None:
         required = dict.fromkeys(key for each in case for key in each.required)
-        names = dict.fromkeys([*(key for each in case for key in each.properties), *required])
+        names = dict.fromkeys([*self._named_keys(case), *required])
         if len(names) > MAX_KEYS:
             raise Unsupported(f"an object lists more than {MAX_KEYS} keys")
         patterns = {
@@ -204,6 +204,9 @@ class Values:
             counts=counts([(each.minProperties, each.maxProperties) for each in case]),
         )
         return ObjectRule(self._rules, members, self.punctuation).define(self._order)
+
+    def _named_keys(self, case: Case) -> list[str]:
+        return [key for each in case for key in each.properties]
 
     def _value(self, name: str | None, schemas: Sequence[Schema]) -> str | None:
         """Of this key, or else of any that is not listed."""
