@@ -414,6 +414,16 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A link destroyed the key that worked](a-link-destroyed-the-key-that-worked.md)
 - [A link's key came back after it was removed](a-links-key-came-back.md)
 - [A proxy on loopback carried the owner's key to another machine's cluster](a-local-proxy-carried-the-key-away.md)
+- [A link's key stayed in a worker's command line](a-links-key-stayed-in-the-command-line.md)
+- [A worker never joined through a tunnel](a-worker-never-joined-through-a-tunnel.md)
+- [A source that crawled was never left](a-crawling-source-was-never-left.md)
+- [A pause ended when its drive went away](a-pause-ended-with-its-drive.md)
+- [A GPU without memory of its own took twice the budget](a-shared-gpu-took-twice-the-budget.md)
+- [Early sums could disconnect a slow worker](early-sums-counted-as-unsent-results.md)
+- [`shoal up` waited without a word, and the service hid the GPU](up-waited-without-a-word.md)
+- [Ordinary bold text kept its asterisks](bold-text-kept-its-asterisks.md)
+- [The dashboard's header ignored other fleets](the-dashboard-ignored-other-fleets.md)
+- [The join page's total lagged after a reload](the-total-lagged-after-a-reload.md)
 
 ## Credit and receipts
 

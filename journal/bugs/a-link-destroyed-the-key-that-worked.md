@@ -10,6 +10,6 @@ At first the chat page still tried only the newest, as a model-run tester showed
 
 **Options that lost.** Writing the key after the folder's lock mends only the refused command. Keeping it only once it was welcomed fails a service that is installed while its cluster is away, and an open fleet welcomes any key.
 
-**Cost.** While the newest key is a bad one, each start is turned away once. A key still stands in the command line of a worker that is started with a link.
+**Cost.** While the newest key is a bad one, each start is turned away once. The key in a worker's command line [was a bug of its own](a-links-key-stayed-in-the-command-line.md).
 
 **Tests.** `test_no_other_link_takes_a_working_key_away` and `test_no_old_link_shuts_a_tab_out`.

@@ -10,4 +10,6 @@
 
 **Test.** Those with `finds_another` and `without_an_invitation` in `tests/front/fleets/test_devices.py`.
 
-**Cost and what is left.** Browser tabs and workers of 0.4.0 do neither.
+**Cost and what is left.** Workers of 0.4.0 do neither.
+
+**Tabs** got the same two rules later, and `test_a_tab_leaves_a_lost_fleet_whose_page_it_is` tests them against scripted fronts. A tab keeps the other fleets' fronts only in memory, since it can't reload its page from a lost fleet anyway.

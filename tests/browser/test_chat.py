@@ -333,7 +333,8 @@ PLAIN_TEXTS = [
     "def f(x, **kw): return x**.5",
     "1.     x",
     "|-5|\n---\n5",
-    "Card **34, PIN 12**.",
+    "2**3**4, a**b + c**d, π**2 * 10**-3, 2 ** 3 ** 4, f(**a, **b) and **/x/**",
+    "Card **34, PIN 2**5",
     "Title\n~~~~~\ntext",
     "# of items: 3\n\n***",
 ]
@@ -352,6 +353,18 @@ async def test_a_number_or_a_word_in_brackets_may_be_bold(fronts, page):
     await fronts.say(page, "hello", reply(text("It is **24**. Yes (**really**), and f(**a**)")))
     await ends_with(page, "digest")
     assert await page.locator(".answer strong").all_inner_texts() == ["24", "really"]
+
+
+async def test_ordinary_bold_text_is_bold(fronts, page):
+    written = (
+        '**24 apples** (**very good**) **Bob**\'s **yes**/**no** "**said**" **1.5 kg**—or '
+        "**/usr/bin**, **.env**, "
+        "**un**fair, **well**-known, **Note:** 这是**重点**内容 **so 2**3 is 8**, **`x`** and ***both***"
+    )
+    await fronts.say(page, "hello", reply(text(written)))
+    await ends_with(page, "digest")
+    bold = "24 apples|very good|Bob|yes|no|said|1.5 kg|/usr/bin|.env|un|well|Note:|重点|so 2**3 is 8|x|both"
+    assert await page.locator(".answer strong").all_inner_texts() == bold.split("|")
 
 
 async def test_code_outside_a_fence_keeps_its_indentation(fronts, page):

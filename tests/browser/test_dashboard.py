@@ -9,6 +9,7 @@ from playwright.async_api import expect
 
 from shoal.front import pages
 from tests.browser.phone import shows
+from tests.browser.scripted import Script
 
 OWN_ID = "f" * 24
 STATUS = {
@@ -106,3 +107,54 @@ async def test_a_thumb_can_hit_every_button(front):
 
 async def test_it_counts_devices_by_release_and_those_turned_away(front):
     await shows(front.page, "#releases", re.compile("0.2.02.*0.11.*Turned away: too old1,200"))
+
+
+def with_fleets(monkeypatch, **of_asia):
+    main = {"name": "main", "live": True, "model": "m", "devices": 3, "urls": []}
+    well = {"versions": ["v"], "serving": "v", "uncovered_slices": 0, "fleet": "main"}
+    monkeypatch.setitem(
+        globals(), "STATUS", STATUS | well | {"fleets": [main, main | {"name": "asia"} | of_asia]}
+    )
+
+
+async def test_the_header_is_green_only_if_every_fleet_is_well(front, monkeypatch):
+    for trouble, words, tone in (
+        ({"live": False}, "asia: away", "bad"),
+        ({"uncovered_slices": 2}, "asia: slices without", "bad"),
+        ({"model": ""}, "asia: no model", "warn"),
+        ({"is_spread": True, "spread_ms": 80}, "80 ms apart", "warn"),
+        ({}, "Every slice", "good"),
+    ):
+        with_fleets(monkeypatch, **trouble)
+        await front.page.reload()
+        await shows(front.page, "#state", words)
+        await expect(front.page.locator("#state")).to_have_class(f"state {tone}")
+
+
+async def test_a_link_to_another_fleet_carries_the_keys_but_not_to_another_cluster(front, phone, monkeypatch):
+    page, own_url = front.page, front.page.url
+    async with Script().serve() as asia:
+        with_fleets(monkeypatch, urls=[asia.url])
+        directory = {"cluster": "other"}
+        await phone.route(f"{own_url}v1/directory", lambda route: route.fulfill(json={"cluster": "ours"}))
+        cors = {"Access-Control-Allow-Origin": "*"}
+        await phone.route(
+            f"{asia.url}/v1/directory", lambda route: route.fulfill(json=directory, headers=cors)
+        )
+        for key in "old)", "mary-jane.k.3f.":
+            await page.goto(f"{own_url}#key={key}")
+            await page.wait_for_url(own_url)
+        await page.evaluate(
+            """() => new MutationObserver(() => (window.keyed = true))
+            .observe(document.getElementById("fleets"), { subtree: true, attributeFilter: ["href"] })"""
+        )
+        for _ in range(2):
+            await page.wait_for_event("requestfinished", lambda request: request.url.startswith(asia.url))
+        assert not await page.evaluate("() => window.keyed")
+        directory["cluster"] = "ours"
+        await page.goto(await page.locator("#fleets a[href*=key]").get_attribute("href"))
+        await page.wait_for_url(f"{asia.url}/")
+        assert await page.evaluate("() => JSON.parse(localStorage['shoal.linked-keys'])") == [
+            "mary-jane.k.3f",
+            "old",
+        ]

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import time
 
 import pytest
 from playwright.async_api import expect
@@ -579,3 +580,37 @@ async def test_going_back_to_the_page_shows_the_choices_that_it_would_use(phone,
     await first.go_back()
     await first.wait_for_selector("#start:enabled")
     assert await first.input_value("[name=cap]:checked") == "Infinity"
+
+
+async def test_after_a_reload_the_total_soon_has_what_the_last_page_left_unsettled(phone, script):
+    script.total, page = 100, await join(phone, script.url)
+    await script.welcome()
+    await page.clock.set_fixed_time(time.time())  # So its next regular question never falls due.
+    await page.reload()
+    await shows(page, "#total", "100")
+    async with page.expect_response("**/v1/credits/*"):  # It asks when it has connected.
+        await script.welcome()
+    script.total = 140
+    await shows(page, "#total", "140")
+
+
+async def test_a_tab_leaves_an_origin_that_crawls(phone, script, rng):
+    async def hurry(route):
+        module = await route.fetch()
+        body = (await module.text()).replace("FIRST_PERIOD_MS = 30_000", "FIRST_PERIOD_MS = 200")
+        await route.fulfill(response=module, body=body)
+
+    async def crawl(route):
+        name, start = (
+            route.request.url.rpartition("/")[2],
+            int(re.search(r"\d+", route.request.headers["range"])[0]),
+        )
+        crawled.add(name)
+        await asyncio.sleep(0.05)
+        await route.fulfill(status=206, body=script.files[name][start : start + 1])
+
+    script.fronts, crawled = [script.url], set()
+    await phone.route("**/transfer.js*", hurry)
+    await phone.route("**/files/*", crawl)
+    await serving(phone, script, make_files(rng, 3))
+    assert len(crawled) == 1

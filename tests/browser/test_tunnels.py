@@ -71,3 +71,26 @@ async def test_a_tab_that_meets_another_cluster_tries_its_own_pages_relay(phone,
         await join(phone, script.url)
         await script.welcome("other")
         await eventually(lambda: any(path.startswith("/relay/") for path in asked))
+
+
+async def test_a_tab_leaves_a_lost_fleet_whose_page_it_is(phone, script):
+    async def answer(route, fleet, own, other):
+        asked.append(route.request.url)
+        if fleet in lost:
+            return await route.abort()
+        about = {"cluster": "ours", "fleet": fleet, "offered": [[own.url]], "elsewhere": [other.url]}
+        directory = {"dispatchers": [own.device_url], "coordinators": [own.url]} | about
+        await route.fulfill(json=directory, headers={"Access-Control-Allow-Origin": "*"})
+
+    lost, asked = [], []
+    async with Script().serve() as asia:
+        await phone.route(f"{script.url}/v1/directory*", lambda route: answer(route, "main", script, asia))
+        await phone.route(f"{asia.url}/v1/directory*", lambda route: answer(route, "asia", asia, script))
+        await join(phone, script.url)
+        peer = await script.welcome("ours")
+        assert all(url.startswith(script.url) for url in asked)
+        assert any(url.endswith("&admission=") for url in asked)  # So a closed fleet offers it the open ones.
+        lost.append("main")
+        peer.connection.close()
+        moved = await asia.welcome("ours")
+        await eventually(lambda: moved.heartbeats)

@@ -7,6 +7,7 @@ import subprocess
 from urllib.parse import urlsplit
 
 import aiohttp
+import psutil
 import pytest
 from aiohttp import web
 from msgspec.structs import replace
@@ -212,3 +213,14 @@ async def test_a_worker_lends_to_the_trial_of_a_restore(cluster, tmp_path):
         assert not status.get("turned_away")
     finally:
         trial.kill()
+
+
+async def test_no_links_key_stays_in_a_workers_command_line(cluster, tmp_path):
+    async with tunnel(cluster.url) as (url, _):
+        with worker(f"{url}/join#key={cluster.key}).", tmp_path / "far") as far:
+            await eventually(lambda: "Device " in far.log.read_text())
+            words = psutil.Process(far.pgid).cmdline()
+            assert "worker" in words and cluster.key not in " ".join(words)
+            await status_when(cluster.url, lambda now: now["devices"] == 2)
+            await far.stop()
+        await status_when(cluster.url, lambda now: now["devices"] == 1)

@@ -1,3 +1,4 @@
+import asyncio
 import re
 import socket
 from pathlib import Path
@@ -8,6 +9,7 @@ from click.testing import CliRunner
 from shoal.cli.main import main
 from shoal.config.secrets import new_secret
 from shoal.config.settings import Settings, load_settings
+from shoal.deploy import local
 from shoal.deploy.local import LocalCoordinator, plan_cluster
 from shoal.errors import BadInput
 from shoal.system.cores import check_pinnable
@@ -181,3 +183,29 @@ def test_a_store_elsewhere_is_not_reached_in_plain_text_by_default(tmp_path, res
 )
 def test_a_store_may_be_local_or_encrypted_or_plain_by_choice(tmp_path, uri):
     assert load(tmp_path, LEAST + f'store_uri = "{uri}"').store_uri == uri
+
+
+@pytest.mark.parametrize(
+    ("listen", "host"), [("192.0.2.1", "192.0.2.1"), ("::1", "::1"), ("0.0.0.0", "127.0.0.1")]
+)
+def test_the_hosts_follow_the_one_address_that_is_bound(tmp_path, listen, host):
+    settings = load(tmp_path, text := LEAST + f'listen = "{listen}"\ntls = false\n')
+    assert settings.public_host == settings.peer_host == host
+    assert load(tmp_path, text + 'public_host = "named"').public_host == "named"
+
+
+async def test_a_long_wait_for_a_coordinator_says_what_it_is_for(monkeypatch):
+    monkeypatch.setattr(local, "QUIET_S", 0)
+    said = asyncio.Queue()
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{deaf.getsockname()[1]}"
+        waiting = asyncio.create_task(local.wait_for_status([url], say=said.put_nowait))
+        assert (await said.get()).startswith(f"Still waiting for {url}: Cannot connect")
+        waiting.cancel()
+
+
+def test_the_shipped_service_can_see_a_gpu():
+    assert not re.search(
+        "PrivateDevices|DevicePolicy", (Path(__file__).parents[2] / "deploy/shoal.service").read_text()
+    )

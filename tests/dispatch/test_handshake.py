@@ -1,5 +1,6 @@
 """What one cluster learns from a device is of no use at another."""
 
+import contextlib
 from types import SimpleNamespace
 
 import pytest
@@ -87,3 +88,22 @@ def test_a_secret_admits_nobody():
     hello = b'{"type":"hello","protocol":1,"secret":"%s","budget_bytes":1}' % (b"1" * 64)
     with pytest.raises(TurnedAway, match="upgrade"):
         Handshake(HERE, None).on_frame(hello)
+
+
+@pytest.mark.parametrize(
+    ("url", "origins", "relay", "admits"),
+    [
+        (HERE.url, ["*", "https://Tunnel.example:443/"], "https://tunnel.example", True),
+        (HERE.url, ["*"], "https://tunnel.example", False),
+        (HERE.url, [], "http://localhost:9000", False),
+        ("ws://127.0.0.1:1", [], "http://localhost:9000", True),
+        ("ws://127.0.0.1:1", [], "https://tunnel.example", False),
+        ("ws://127.0.0.1:1", [], "http://[", False),
+    ],
+)
+def test_a_tunnel_may_relay_if_it_is_named_or_leads_from_loopback_to_loopback(
+    device, url, origins, relay, admits
+):
+    answer, challenge = greet(Venue(url, b"here", allowed_origins=origins), device)
+    with contextlib.nullcontext() if admits else pytest.raises(BadInput, match="relayed"):
+        assert answer(device.sign(url, challenge, relay=relay))

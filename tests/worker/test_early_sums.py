@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import threading
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import aiohttp
 import numpy as np
@@ -12,8 +13,8 @@ import pytest
 from shoal.errors import BadInput
 from shoal.model.experts.expert import compute
 from shoal.model.experts.work import HEADER, encode_work, split_work
-from shoal.wire import sockets
-from shoal.worker.machine import INLINE_WEIGHTS, Machine, Uplink
+from shoal.wire import frames, sockets
+from shoal.worker.machine import INLINE_WEIGHTS, MAX_UNSENT_FRAMES, Machine, Uplink, WebSocket
 from tests.clusters import eventually
 from tests.model.expert_cases import random_slices, random_work, wild_work
 
@@ -55,3 +56,16 @@ async def test_a_sum_reaches_the_dispatcher_before_the_next_row_is_done(weights)
             await asyncio.wait([link.task])
     server.close()
     assert in_time == [True]
+
+
+async def test_early_sums_do_not_count_against_a_slow_uplinks_unsent_frames():
+    socket = MagicMock(close=AsyncMock(), ping=AsyncMock())
+    connection = WebSocket(socket, Mock(), Uplink(1), Mock())
+    connection.close = Mock()
+    for call in range(MAX_UNSENT_FRAMES):
+        for frame in frames.pack_early_sum(call, b""), frames.pack_result(call, b"", b""):
+            connection.send(frame)
+    connection.close.assert_not_called()
+    connection.send(frame)
+    connection.close.assert_called_once()
+    await connection.task

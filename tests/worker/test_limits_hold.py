@@ -14,7 +14,7 @@ import pytest
 
 from shoal.model.experts.expert import compute
 from shoal.worker import control, lending, memory
-from shoal.worker.identity import load_identity
+from shoal.worker.identity import FILE_NAME, load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.memory import MEMORY_FILE, Memory, load_memory, save_memory
 from shoal.worker.receipts import Receipt, Receipts, split_hashes
@@ -147,3 +147,20 @@ async def test_past_its_cap_it_downloads_no_slice_even_for_old_receipts(up, tmp_
         receipts.orphan = lambda awaiting: (ends.append(len(receipts.stranded) > 1), orphan(awaiting))
         await eventually(lambda: any(ends) or list(tmp_path.glob("slices/*")))
     assert not list(tmp_path.glob("slices/*"))
+
+
+@pytest.mark.parametrize("is_paused", [True, False])
+async def test_a_worker_rests_while_its_drive_is_away_and_its_pause_outlasts_that(tmp_path, is_paused):
+    drive, unplugged = tmp_path / "drive", tmp_path / "unplugged"
+    load_identity(drive)
+    control.write_pause(drive, math.inf if is_paused else 0.0)
+    async with lent(NOWHERE, drive) as device:
+        await eventually(
+            lambda: (drive / control.STATUS_FILE).exists() and (drive / memory.TRAFFIC_FILE).exists()
+        )
+        drive.replace(unplugged)
+        drive.mkdir(exist_ok=True)
+        await eventually(lambda: "folder is away" in device._status().state and device._status().resting)
+        for name in control.PAUSE_FILE, FILE_NAME:
+            (unplugged / name).replace(drive / name)
+        await eventually(lambda: ("paused" if is_paused else "connecting") in device._status().state)

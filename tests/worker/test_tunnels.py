@@ -11,9 +11,11 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from click.testing import CliRunner
+from yarl import URL
 
 from shoal.cli import chat
 from shoal.model.experts.expert import compute
+from shoal.model.toy import make_toy
 from shoal.wire import messages
 from shoal.wire.messages import Directory
 from shoal.worker import machine
@@ -21,7 +23,7 @@ from shoal.worker.identity import load_identity
 from shoal.worker.lending import Lending, Terms
 from shoal.worker.machine import Machine, Uplink
 from shoal.worker.memory import load_memory
-from tests.clusters import TIMEOUT_S, working_dispatcher
+from tests.clusters import TIMEOUT_S, status_when, working_dispatcher
 
 TUNNEL, LISTED = "http://127.0.0.1:9000", "http://127.0.0.1:8000"
 
@@ -167,3 +169,30 @@ async def test_a_worker_that_remembers_no_name_trusts_no_remembered_port(monkeyp
     for cause in "tunnel", "another cluster":
         with pytest.raises(OSError, match=cause):
             await host.find_dispatchers()
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize(
+    ("given", "models"),
+    [("http://shoal.example.test:9000", 1), ("http://localhost:9", 1), ("http://localhost:9", 2)],
+)
+async def test_a_worker_that_reaches_only_a_tunnel_serves_through_it(up, tmp_path, given, models):
+    toys = [make_toy(tmp_path / str(seed), seed=seed, layers=1).files.parent for seed in range(models)]
+    words = [word for toy in toys for word in ("--model", toy)]
+    cluster = up("--workers", 0, *words, allowed_origins=["http://Shoal.example.test:9000/"])
+
+    class Tunnel(aiohttp.TCPConnector):
+        async def _resolve_host(self, host, port, traces=None):
+            if (host, port) != (URL(given).host, URL(given).port):
+                raise OSError("on this machine, nothing listens there")
+            return await super()._resolve_host("127.0.0.1", URL(cluster.url).port)
+
+    async with aiohttp.ClientSession(connector=Tunnel()) as session:
+        terms = Terms([given], tmp_path / "far", 10**8, on_battery=True)
+        lending = Lending(terms, load_identity(terms.folder), compute, session)
+        run = asyncio.create_task(lending.run())
+        try:
+            await status_when(cluster.url, lambda now: now["uncovered_slices"] == 0, ready=True)
+        finally:
+            lending.stop()
+            await run

@@ -53,7 +53,9 @@ class LocalFleet:
 
     async def settle(self) -> None:
         urls, watched = [each.url for each in self.coordinators], [*self.coordinators, *self.workers]
-        status = await wait_for_status(urls, self._has_settled, watched, ready=bool(self.workers))
+        status = await wait_for_status(
+            urls, self._has_settled, watched, ready=bool(self.workers), say=self._say
+        )
         if status["serving"] != status["wanted"]:
             self._say(
                 f"Version {status['wanted']} does not serve yet: {status['rollout_wait']}".removesuffix(": ")

@@ -123,7 +123,7 @@ class LoopbackCluster:
             await start_upgraded(
                 self._folder, plan, self._start_coordinators, self._say, self._wishes.fails_jobs
             )
-            statuses = [await wait_until_ready(fleet.coordinators) for fleet in self._fleets]
+            statuses = [await wait_until_ready(fleet.coordinators, self._say) for fleet in self._fleets]
         self._save_choices(published=0)
         for count, (fleet, status) in enumerate(zip(self._fleets, statuses, strict=True), 1):
             if await fleet.publish_or_resume(status, bool(self._wishes.models)):
@@ -137,7 +137,7 @@ class LoopbackCluster:
             await fleet.settle()
         if len(self._fleets) > 1:
             await wait_for_status(
-                [each.url for each in self._serving], self._knows_all_fleets, self.coordinators
+                [each.url for each in self._serving], self._knows_all_fleets, self.coordinators, say=self._say
             )
         self._write_index()
 

@@ -2,6 +2,7 @@
 
 import gc
 import importlib
+import json
 import os
 import sys
 from pathlib import Path
@@ -37,6 +38,8 @@ COMMANDS = {
     "dilate": "Print a scenario in a slower world, to see what CPU costs it.",
     "simulate": "Play a scenario's fleet against the market, in virtual time.",
 }
+
+WORDS_VARIABLE = "SHOAL_WORDS"
 
 
 class CommandError(click.ClickException):
@@ -102,9 +105,23 @@ def main() -> None:
         gc.enable()
 
 
+def _private_words() -> list[str]:
+    """Other users can read a command line, but no environment. So it starts anew without a link's key.
+
+    Windows shows them neither.
+    """
+    if words := os.environ.pop(WORDS_VARIABLE, None):
+        return list(json.loads(words))
+    shown = [word.partition("#key=")[0] for word in sys.orig_argv]
+    if shown != sys.orig_argv and sys.platform != "win32":
+        os.execve(sys.executable, shown, os.environ | {WORDS_VARIABLE: json.dumps(sys.argv[1:])})
+    return sys.argv[1:]
+
+
 def run() -> None:
     """As a program. A short command would spend a quarter of its time on looking for garbage in libraries."""
     gc.disable()
+    sys.argv[1:] = _private_words()
     for name in ("stdout", "stderr"):
         if getattr(sys, name) is None:  # As under `pythonw`.
             setattr(sys, name, Path(os.devnull).open("w", errors="replace"))  # noqa: SIM115

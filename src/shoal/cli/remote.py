@@ -38,8 +38,8 @@ def coordinator_url(text: str) -> str:
 
 
 def linked_key(link: str) -> str | None:
-    """The links that `shoal up` prints carry its key."""
-    return pasted_key(link.partition("#key=")[2]) or None
+    """The links that `shoal up` prints carry its key. A sentence's end may follow it."""
+    return pasted_key(link.partition("#key=")[2]).rstrip(".,;:!?)]>\"'") or None
 
 
 def check_one_login(url: str, key: str | None) -> None:

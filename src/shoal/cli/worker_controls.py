@@ -97,7 +97,7 @@ def _tell(folder: Path, told: control.Status | None) -> None:
 
 
 def _describe_absence(folder: Path) -> str:
-    paused = describe_pause(control.read_pause(folder))
+    paused = describe_pause(control.read_pause(folder) or 0.0)
     return f"No worker is running in {folder}." + (f" One that starts there is {paused}." if paused else "")
 
 

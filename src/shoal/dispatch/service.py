@@ -215,6 +215,7 @@ async def main(
         cluster=role.secrets.cluster_name + trial,
         banned_devices=lambda: role.bans.devices,
         cluster_key=role.devices_key,
+        allowed_origins=settings.allowed_origins,
     )
     dispatcher = Dispatcher(
         writer,

@@ -14,6 +14,7 @@ from filelock import FileLock, Timeout
 
 from shoal.errors import BadInput
 from shoal.system.durable import write_whole
+from shoal.worker.identity import FILE_NAME
 
 PAUSE_FILE, STATUS_FILE = "worker-pause.msgpack", "worker-status.msgpack"
 LOOK_EVERY_S = 0.25
@@ -63,11 +64,16 @@ def end_pause(folder: Path) -> None:
     (folder / PAUSE_FILE).unlink(missing_ok=True)
 
 
-def read_pause(folder: Path) -> float:
+def read_pause(folder: Path) -> float | None:
+    """None while nobody can tell, as when the folder's drive is away."""
     try:
-        return msgspec.msgpack.decode((folder / PAUSE_FILE).read_bytes(), type=float)
-    except (OSError, msgspec.DecodeError):
-        return 0.0
+        (folder / FILE_NAME).stat()
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            return msgspec.msgpack.decode((folder / PAUSE_FILE).read_bytes(), type=float)
+        (folder / FILE_NAME).stat()  # The drive may have gone meanwhile.
+    except OSError:
+        return None
+    return 0.0
 
 
 def is_asked(folder: Path) -> bool:

@@ -5,13 +5,14 @@ import itertools
 import logging
 import random
 import sys
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from shoal.errors import BadInput
 from shoal.wire import messages
 from shoal.wire.connection import Connection
-from shoal.wire.credentials import Credentials
+from shoal.wire.credentials import Credentials, site_of
 from shoal.worker.downloads import NO_ASSIGNMENT, Downloader
 from shoal.worker.host import Host
 from shoal.worker.line import Line
@@ -47,9 +48,11 @@ class Worker:
         claims_in_parts: bool = True,
         cluster: Callable[[], str] = str,
         compacts: bool = True,
+        given: Sequence[str] = (),
     ) -> None:
-        """`fronts` relay for a device that can dial no other port. `save_up` waits until a limit on the
-        uplink lets so many bytes of claims through at once. Unless it `compacts` proofs, its host may."""
+        """`fronts` relay for a device that can dial no other port, and last of all the URLs that it was
+        `given`, which may be a tunnel's. `save_up` waits until a limit on the uplink lets so many bytes of
+        claims through at once. Unless it `compacts` proofs, its host may."""
         self.lines: dict[str, Line] = {}
         self.assignment = NO_ASSIGNMENT
         self.receipts = receipts or Receipts()
@@ -58,9 +61,10 @@ class Worker:
         self.trouble = ""
         self.upgrade_to = ""  # A release that some dispatcher has asked for.
         self._host, self._rng = host, rng or random.Random()
+        self._given, self._alias = given, ""  # The one of them that relayed its last line, if unlisted.
         self._first_dials = Turns(self._rng.choice)
         self.downloads = Downloader(
-            host, budget_bytes, self._rng, self.receipts, self._report_holdings, fronts
+            host, budget_bytes, self._rng, self.receipts, self._report_holdings, self._fronts_in_reach
         )
         self.receipts.on_refusal = self.downloads.suspect_damage
         self._credentials, self._fronts, self._cluster = credentials, fronts, cluster
@@ -163,14 +167,15 @@ class Worker:
 
     async def _keep(self, url: str) -> None:
         """Dials once, and again for as long as the assignment names this dispatcher."""
+        failures = strangers = 0
 
         def shuns(cluster: str) -> bool:
+            nonlocal strangers
             ours = self._cluster()  # The trial of a restore has no name, but a path of its own.
             if is_other := bool(ours) and is_stranger(url, cluster, ours):
-                self.trouble = f"another cluster answers at {url}"
+                self.trouble, strangers = f"another cluster answers at {url}", strangers + 1
             return is_other
 
-        failures = 0
         while True:
             line = Line(
                 self._host,
@@ -181,7 +186,7 @@ class Worker:
                 compacts=self._compacts,
             )
             key = self._credentials.cluster_key
-            await self._converse(url, line)
+            await self._converse(url, line, strangers)
             self._stirred.set()
             failures = 0 if line.welcomed and not line.refusal else failures + 1
             await self._host.sleep(self._heed(line.refusal, key) + self._backoff_s(failures))
@@ -189,26 +194,29 @@ class Worker:
                 del self._keepers[url]
                 return
 
-    async def _converse(self, url: str, line: Line) -> None:
+    async def _converse(self, url: str, line: Line, strangers: int) -> None:
         try:
-            connection, relay = await self._connect(url, line)
+            connection, relay = await self._connect(url, line, strangers)
         except OSError as error:
             self.trouble = f"cannot reach {url}: {error}"
             return
         self.trouble = ""
+        alias = self._alias = relay if relay in self._aliases() else ""
         line.open(
             connection,
             self._hello(self.downloads.holdings()),
-            partial(self._credentials.sign, url, relay=relay),
+            partial(self._credentials.sign, url, relay=site_of(alias) if alias else relay),
         )
         if self._leaving:
             line.say(messages.Goodbye(self._rests))
         self.lines[url] = line
         chores = [asyncio.create_task(self._beat(url, line))]
-        if relay:
+        if relay and not strangers:
             chores.append(asyncio.create_task(self._leave_relay(url, line)))
         try:
             await line.closed.wait()
+            if alias and not (line.welcomed or line.refusal or self.trouble):
+                self.trouble = f"the cluster hung up. Its `allowed_origins` may lack {site_of(alias)}"
         finally:
             for chore in chores:
                 chore.cancel()
@@ -216,15 +224,23 @@ class Worker:
             if self.lines.get(url) is line:
                 del self.lines[url]
 
-    async def _connect(self, url: str, line: Line) -> tuple[Connection, str]:
-        """Also returns the front that relays the connection, if one does."""
-        try:
-            return await self._host.dial(url, line), ""
-        except OSError:
-            if not self._fronts():
-                raise
-        relay = self._rng.choice(self._fronts())
-        return await self._host.dial(relay_url(relay, url), line), relay
+    async def _connect(self, url: str, line: Line, strangers: int) -> tuple[Connection, str]:
+        """Also returns the front that relays it, if one does. After a stranger, the next way goes first."""
+        ways = deque(filter(None, ([""], self._fronts(), self._aliases())))
+        ways.rotate(-strangers)
+        while True:
+            relay = self._rng.choice(way) if len(way := ways.popleft()) > 1 else way[0]
+            try:
+                return await self._host.dial(relay_url(relay, url) if relay else url, line), relay
+            except OSError:
+                if not ways:
+                    raise
+
+    def _aliases(self) -> list[str]:
+        return [url for url in self._given if url not in self._fronts()]
+
+    def _fronts_in_reach(self) -> Sequence[str]:
+        return [self._alias] if self._alias else self._fronts()
 
     async def _leave_relay(self, url: str, line: Line) -> None:
         """Ends the line once its dispatcher can be dialled, since relayed calls share a core with chats."""

@@ -24,7 +24,7 @@ from shoal.model.format import hash_file
 from shoal.wire.messages import MAX_SLICES, Offer
 from shoal.worker.downlink import Downlink
 from shoal.worker.host import DiskFull
-from shoal.worker.transfer import first_byte, transfer
+from shoal.worker.transfer import Pace, first_byte, transfer
 
 log = logging.getLogger(__name__)
 
@@ -71,7 +71,7 @@ class DiskCache:
         """
         self.slices: dict[str, Slice] = {}
         self._folder, self._session, self._downlink, self._for_gpu = folder, session, downlink, for_gpu
-        self._budget_bytes = budget_bytes
+        self._budget_bytes, self._pace = budget_bytes, Pace()
         self._sizes: dict[str, int] = {}
         self._contents: dict[str, mmap.mmap] = {}  # What each slice is a view of, unless its file is mapped.
         self._loader = ThreadPoolExecutor(1)  # A load that was cancelled ends before the next begins.
@@ -262,7 +262,7 @@ class DiskCache:
                 file.write(chunk)
                 on_progress(file.tell())
 
-            await transfer(self._session, self._downlink, url, range(start, size_bytes), write)
+            await transfer(self._session, self._downlink, url, range(start, size_bytes), write, self._pace)
 
     def _expect_room(self, size_bytes: int) -> None:
         if disk_room_bytes(self._folder) < size_bytes:

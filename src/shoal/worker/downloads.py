@@ -9,7 +9,7 @@ from functools import partial
 
 from shoal.errors import BadInput
 from shoal.wire.messages import MAX_SLICES, Assignment, Holdings, Offer
-from shoal.worker.host import NO_RESULT, Broken, DiskFull, HasFiles, Host, Silent, compute
+from shoal.worker.host import NO_RESULT, Broken, Crawling, DiskFull, HasFiles, Host, Silent, compute
 from shoal.worker.receipts import MAX_RESULT_BYTES, Receipt, Receipts, split_hashes
 
 log = logging.getLogger(__name__)
@@ -19,7 +19,7 @@ RETRY_S = (1.0, 4.0)
 DOUBLINGS, DOUBLINGS_IF_DAMAGED = 1, 5
 PROGRESS_EVERY_S = 2.0
 BORROWING_POLL_S = 0.1
-DETOURS = 32  # After a silent origin, so many downloads begin at a front.
+DETOURS = 32  # After a silent or crawling origin, so many downloads begin at a front.
 NO_ASSIGNMENT = Assignment((), [], [], [], "waiting for the market's first grant")
 
 
@@ -225,6 +225,7 @@ class Downloader:
 
         Fronts get two tries, since the first goes on from what the origin left, which may be spoilt.
         Another origin comes last, so one coordinator's death never makes it pause.
+        A source that crawls gets another turn after the rest, since the line may be what is slow.
         """
         sources = [origin := self._rng.choice(self._origins)]
         if fronts := self._front_sources():
@@ -240,6 +241,8 @@ class Downloader:
                 await self._fetch_from(source, offer)
             except (OSError, BadInput) as error:
                 self._note_failure(error)
+                if isinstance(error, Crawling):
+                    sources.append(source)
                 if isinstance(error, Silent):
                     self._detours = DETOURS if source == origin else 0
                 if isinstance(error, BadInput) and not isinstance(error, DiskFull):

@@ -45,6 +45,10 @@ class FleetChoice:
         self._joined = Directory([], [])
         self._missed_at = math.inf  # Since when that fleet has not answered.
 
+    @property
+    def has_chosen(self) -> bool:
+        return bool(self._joined.coordinators)
+
     async def nearest(self, offered: list[list[str]], names: Sequence[str] = ()) -> Timed:
         """Each fleet is given by its fronts' URLs, and its name. Raises OSError if it must wait for one."""
         answers = await asyncio.gather(

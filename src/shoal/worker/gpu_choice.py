@@ -22,6 +22,7 @@ from shoal.worker.gpu_process import GpuFailed, GpuProcess
 
 log = logging.getLogger(__name__)
 
+SHARED_COPIES = 2  # Of each slice: the worker's own, and the GPU's.
 RACE_SHAPE = 7168, 2048  # A large model's.
 RACE_EXPERTS, RACE_TRIES = 8, 5
 
@@ -33,14 +34,15 @@ def choose_gpu(cpu: Compute, budget_bytes: int, *, insists: bool) -> CheckedGpu 
     try:
         with contextlib.closing(GpuProcess()) as process:
             name, room_bytes = _try_out(process, cpu, budget_bytes, insists)
-            model_ids = process.model_ids()
+            model_ids, is_discrete = process.model_ids(), process.describe()[1] == "DiscreteGPU"
     except GpuFailed as error:
         if insists:
             raise BadInput(f"there is no usable GPU: {error}") from None
         log.warning("Computing with the CPU, and no GPU: %s", error)
         return None
     if room_bytes < budget_bytes:
-        log.warning("Lending only %.0fMB, since %s has no more room.", room_bytes / 10**6, name)
+        cause = "has no more room" if is_discrete else "keeps a second copy in this device's memory"
+        log.warning("Lending only %.0fMB, since %s %s.", room_bytes / 10**6, name, cause)
     return CheckedGpu(cpu, name, room_bytes, model_ids=model_ids)
 
 
@@ -51,7 +53,7 @@ def _try_out(process: GpuProcess, cpu: Compute, budget_bytes: int, insists: bool
     if not passes(name, partial(process.compute, is_first=True)):
         raise GpuFailed(f"{name} failed the known-answer test")
     if kind != "DiscreteGPU":  # Its memory is the host's, which promises more than it has.
-        budget_bytes = min(budget_bytes, int(MEMORY_SHARE * usable_memory_bytes()))
+        budget_bytes = min(budget_bytes, int(MEMORY_SHARE * usable_memory_bytes())) // SHARED_COPIES
     if not (room_bytes := process.room_bytes(budget_bytes)):
         raise GpuFailed(f"the memory of {name} is full")
     if not insists:

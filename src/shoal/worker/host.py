@@ -22,6 +22,10 @@ class Silent(ConnectionError):
     """The source gave nothing until the time ran out, as behind a firewall that drops packets."""
 
 
+class Crawling(Silent):
+    """The source gives next to nothing, or else this device's own line is that slow."""
+
+
 class DiskFull(BadInput):
     """The slice would take the last of the disk."""
 

@@ -289,6 +289,7 @@ class Lending:
             fronts=lambda: self._machine.fronts,
             save_up=self._uplink.save_up,
             cluster=lambda: self._machine.name_in_welcomes,
+            given=self._terms.urls,
         )
 
     async def _drain_when_due(self, worker: Worker) -> None:

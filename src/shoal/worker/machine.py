@@ -20,7 +20,7 @@ from shoal.model.experts.work import HEADER
 from shoal.system.proxies import is_on_loopback, proxy_for
 from shoal.wire.connection import Connection, Listener
 from shoal.wire.credentials import admission
-from shoal.wire.frames import CLAIM, MAX_FRAME_BYTES, PART
+from shoal.wire.frames import CLAIM, EARLY_SUM, MAX_FRAME_BYTES, PART
 from shoal.wire.messages import Directory, Offer
 from shoal.worker.backend import Compute
 from shoal.worker.checked_gpu import CheckedGpu
@@ -63,13 +63,15 @@ class WebSocket:
         self._ponged = asyncio.Event()
         self._timing = asyncio.create_task(self._time_round_trips())
         self._unsent: asyncio.Queue[bytes] = asyncio.Queue()
+        self._early_sums = 0  # Of those. Each is a part of a result, so it does not count by itself.
         self._writing = asyncio.create_task(self._write())
         self.task = asyncio.create_task(self._read())
 
     def send(self, frame: bytes) -> None:
         self._uplink.has_new_frame = True
         self._unsent.put_nowait(frame)
-        if self._unsent.qsize() > MAX_UNSENT_FRAMES:
+        self._early_sums += frame[0] == EARLY_SUM
+        if self._unsent.qsize() - self._early_sums > MAX_UNSENT_FRAMES:
             self.close()
 
     def close(self) -> None:
@@ -95,6 +97,7 @@ class WebSocket:
         try:
             while True:
                 frame = await self._unsent.get()
+                self._early_sums -= frame[0] == EARLY_SUM
                 await self._uplink.admit(len(frame), is_claim=frame[0] in (CLAIM, PART))
                 await self._socket.send_bytes(frame)
         except (OSError, aiohttp.ClientError):
@@ -192,7 +195,7 @@ class Machine:
                 raise OSError(f"{url} runs the trial of a restore, where work earns nothing")
             key = await self._find_key() if self._find_key else None
             if directory.fleet or (self.wished_fleet and directory.trial_dispatchers is None):
-                url, directory = await self._choose_fleet(url, directory.cluster, key)
+                url, directory = await self._choose_fleet(url, directory, key)
         except OSError:
             self.fronts, self._is_lost = self.fronts or self.earlier_fronts, True
             raise
@@ -207,14 +210,21 @@ class Machine:
             await self._enrol(url)
         return directory.dispatchers
 
-    async def _choose_fleet(self, url: str, cluster: str, key: str | None) -> tuple[str, Directory]:
+    async def _choose_fleet(self, url: str, here: Directory, key: str | None) -> tuple[str, Directory]:
+        """Through a tunnel it may reach no listed front, and then it stays with the fleet that answers."""
         proof = admission(key, self.device) if key else ""
         query = urlencode({"device": self.device, "fleet": self.wished_fleet, "admission": proof})
         offer = await self._read_directory(url, f"?{query}")
         if self.wished_fleet and not offer.offered:
             raise ConnectionError(f"{url} knows no fleet {self.wished_fleet}: see `shoal status`")
-        self.cluster = cluster
-        _, url, directory = await self._fleet_choice.nearest(offer.offered or [[url]], offer.offered_names)
+        self.cluster, choice = here.cluster, self._fleet_choice
+        try:
+            _, url, directory = await choice.nearest(offer.offered or [[url]], offer.offered_names)
+        except OSError:
+            is_tunnel = url not in here.coordinators and all(map(is_on_loopback, here.coordinators))
+            if not is_tunnel or choice.has_chosen or self.wished_fleet not in ("", here.fleet):
+                raise
+            return url, here
         return url, directory
 
     async def _read_directory(self, url: str, query: str = "") -> Directory:

@@ -12,7 +12,7 @@ from shoal.errors import BadInput
 from shoal.model.experts.slices import Slice, view_tensors
 from shoal.wire.messages import Offer
 from shoal.worker.downlink import Downlink
-from shoal.worker.transfer import first_byte, transfer
+from shoal.worker.transfer import Pace, first_byte, transfer
 
 log = logging.getLogger(__name__)
 
@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 class MemoryCache:
     def __init__(self, session: aiohttp.ClientSession, downlink: Downlink | None) -> None:
         self.slices: dict[str, Slice] = {}
-        self._session, self._downlink = session, downlink
+        self._session, self._downlink, self._pace = session, downlink, Pace()
         self._contents: dict[str, mmap.mmap] = {}  # What each slice is a view of.
         self._unfinished: dict[Offer, mmap.mmap] = {}  # At most one, filled up to its position.
 
@@ -57,7 +57,7 @@ class MemoryCache:
 
         on_progress(data.tell())
         if wanted := range(data.tell(), offer.size_bytes):
-            await transfer(self._session, self._downlink, f"{origin}/{offer.hash}", wanted, write)
+            await transfer(self._session, self._downlink, f"{origin}/{offer.hash}", wanted, write, self._pace)
         digest = await _hash(data)
         self._unfinished = {}
         if digest != offer.hash:

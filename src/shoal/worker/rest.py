@@ -42,8 +42,10 @@ def _read(path: Path) -> str:
         return ""
 
 
-def describe_pause(until: float) -> str:
-    """Empty if it is over."""
+def describe_pause(until: float | None) -> str:
+    """Empty if it is over. None is one that can't be read."""
+    if until is None:
+        return "its folder is away, or has lost its identity; it goes on when that is back"
     if until == math.inf:
         return "paused until `shoal worker resume`"
     if until <= time.time():
@@ -61,7 +63,7 @@ class Rest:
         on_battery: bool,
         giving_way: "GivingWay | None" = None,
     ) -> None:
-        self.paused_until = 0.0  # In Unix time.
+        self.paused_until: float | None = 0.0  # In Unix time.
         self._traffic, self._hours, self._on_battery = traffic, hours, on_battery
         self._giving_way = giving_way
         self._stirred = asyncio.Event()
@@ -78,7 +80,7 @@ class Rest:
         if self._traffic.is_day_spent or self._traffic.is_month_spent:
             self._stirred.set()
 
-    def pause(self, until: float) -> None:
+    def pause(self, until: float | None) -> None:
         if until != self.paused_until:
             self.paused_until = until
             self._stirred.set()

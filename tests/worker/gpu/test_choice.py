@@ -35,7 +35,13 @@ def test_a_useless_gpu_is_passed_over_or_refused(monkeypatch, caplog, code, caus
 def test_software_is_taken_only_on_demand(caplog):
     assert choose_gpu(expert.compute, 10**8, insists=False) is None
     assert "is only software" in caplog.text
-    assert choose_gpu(expert.compute, 10**8, insists=True).room_bytes == 10**8
+    assert choose_gpu(expert.compute, 10**8, insists=True)
+
+
+@pytest.mark.parametrize(("kind", "share"), [("DiscreteGPU", 1), ("IntegratedGPU", 0.5), ("CPU", 0.5)])
+def test_a_gpu_that_shares_the_hosts_memory_gets_half_of_the_budget(monkeypatch, kind, share):
+    change_child(monkeypatch, AS_HARDWARE.replace("DiscreteGPU", kind))
+    assert choose_gpu(expert.compute, 10**8, insists=True).room_bytes == share * 10**8
 
 
 @pytest.mark.parametrize(("times_s", "is_taken"), [((0.001, 0.002), True), ((0.002, 0.001), False)])

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from shoal.errors import BadInput
+from shoal.system.proxies import is_on_loopback
 from shoal.version import __version__
 from shoal.wire import messages
 from shoal.wire.connection import Connection
@@ -18,6 +19,7 @@ from shoal.wire.credentials import (
     id_of_secret,
     is_signed,
     seal_attestation,
+    site_of,
 )
 
 BANNED_RETRY_S = 10.0
@@ -59,6 +61,17 @@ class Venue(NamedTuple):
     cluster_key: str | None = (
         None  # Of a private cluster or a closed fleet. Only devices that have it are admitted.
     )
+    allowed_origins: Collection[str] = ()  # They name its tunnels too.
+
+    def is_reached_through(self, relay: str) -> bool:
+        """A cluster on loopback can't know which port of a device's loopback leads to it."""
+        if relay in self.fronts():
+            return True
+        try:
+            named = (site_of(each) for each in self.allowed_origins if each != "*")
+            return relay in named or (is_on_loopback(relay) and is_on_loopback(self.url))
+        except ValueError:
+            return False
 
 
 class Greeting(msgspec.Struct):
@@ -81,7 +94,7 @@ class Handshake:
             self._connection.send(messages.encode(self._challenge))
             return None
         signature = msgspec.json.decode(frame, type=messages.Signature)
-        if signature.relay and signature.relay not in self._venue.fronts():
+        if signature.relay and not self._venue.is_reached_through(signature.relay):
             raise BadInput("the connection is relayed by a front that is not this cluster's")
         if not is_signed(self._hello.key, self._venue.url, self._challenge, signature):
             raise BadInput(f"the signature is not this key's, for this challenge, at {self._venue.url}")

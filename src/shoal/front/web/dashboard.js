@@ -1,7 +1,7 @@
 // The live figures. What is fetched grows with slices and networks, never with devices.
 
-import "./linked-key.js";
-import { byId, count, element, getJson, showRows, sleep } from "./page.js";
+import { linkedKeys } from "./linked-key.js";
+import { byId, count, element, getJson, isOnLoopback, isStranger, showRows, sleep } from "./page.js";
 import { rankBy, refreshRankings } from "./rankings.js";
 import { colourBy, showSlices } from "./slice-map.js";
 
@@ -39,8 +39,11 @@ function showChats(chats) {
 }
 
 function showStatus(status) {
+  const fleets = (status.fleets ?? []).map((each) => ({ name: each.name, ...fleetState(each) }));
+  const unwell = fleets.find(({ tone }) => tone === "bad") ?? fleets.find(({ tone }) => tone === "warn");
   if (!status.versions.length) showState("No model is published yet", "warn");
   else if (status.uncovered_slices) showState(`Slices without a holder: ${count(status.uncovered_slices)}`, "bad");
+  else if (unwell) showState(`Fleet ${unwell.name}: ${unwell.value}`, unwell.tone);
   else showState("Every slice has a holder", "good");
   showChats(status.chats ?? {});
   showFleets(status);
@@ -72,13 +75,27 @@ function showFleets({ fleet, fleets = [] }) {
   showRows("fleets", fleets.map((each) => ({ label: label(each), ...fleetState(each) })));
   fleets.forEach(({ urls }, index) => {
     const name = byId("fleets").children[index].firstChild;
-    if (urls.length) name.replaceChildren(Object.assign(element("a", name.textContent), { href: `${urls[0]}/` }));
+    if (urls.length) name.replaceChildren(linkTo(urls[0], name.textContent));
   });
 }
 
-function fleetState({ live, devices, uncovered_slices: uncovered, is_spread: isSpread, spread_ms: spreadMs }) {
+/** A browser keeps keys separately for each address. Through a tunnel, another cluster may answer at that one. */
+function linkTo(url, text) {
+  const link = Object.assign(element("a", text), { href: `${url}/` });
+  const addKeys = () => (link.hash = linkedKeys().map((key) => `key=${key}`).join("&"));
+  if (!linkedKeys().length) return link;
+  if (!isOnLoopback(url)) addKeys();
+  else {
+    const directories = Promise.all([getJson(`${url}/v1/directory`), getJson("/v1/directory")]);
+    directories.then(([its, ours]) => isStranger(url, its.cluster, ours.cluster) || addKeys(), console.warn);
+  }
+  return link;
+}
+
+function fleetState({ live, model, devices, uncovered_slices: uncovered, is_spread: isSpread, spread_ms: spreadMs }) {
   if (!live) return { value: "away", tone: "bad" };
   if (uncovered) return { value: `slices without a holder: ${count(uncovered)}`, tone: "bad" };
+  if (!model) return { value: "no model is published yet", tone: "warn" };
   if (isSpread) return { value: `its coordinators are ${count(spreadMs)} ms apart`, tone: "warn" };
   return { value: `${count(devices)} devices`, tone: "good" };
 }

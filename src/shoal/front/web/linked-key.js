@@ -12,9 +12,9 @@ export function forgetLinkedKey(key) {
 
 /** It leaves the address at once, so that it is not copied or bookmarked with it. A sentence's end may follow it. */
 function takeFromAddress() {
-  const [, key] = location.hash.match(/^#key=([\w.-]*\w)/) ?? [];
-  if (!key) return;
-  remember("linked-keys", [...new Set([key, ...linkedKeys()])]);
+  const keys = [...location.hash.matchAll(/[#&]key=([\w.-]*\w)/g)].map(([, key]) => key);
+  if (!keys.length) return;
+  remember("linked-keys", [...new Set([...keys, ...linkedKeys()])]);
   remember("is-link-spent", false);
   history.replaceState(history.state, "", location.pathname + location.search);
 }

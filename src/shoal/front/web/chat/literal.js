@@ -3,21 +3,28 @@
 // Each of these takes characters out of ordinary text, such as C:\.ssh, &amp;, > 5 or an indent.
 const LOSSY_RULES = ["escape", "newline", "entity", "strikethrough", "autolink", "reference", "blockquote", "lheading", "hr"];
 
-/** Only two asterisks around whole words are emphasis. Any other run of marks is taken as text. */
-function plainMarks(state, silent) {
-  const { src, pos } = state;
-  if (!"*_".includes(src[pos])) return false;
-  const { length } = state.scanDelims(pos, true);
-  const [before, after] = [src[pos - 1] ?? " ", src.slice(pos + length, pos + length + 4)];
-  const isWholeWord = /^[^\s/.*][^\s*]*\*\*([.,:;!?)"']*(\s|$))/.test(src.slice(pos + length, pos + length + 64));
-  const isInBrackets = /(^|\s)\($/.test(src.slice(Math.max(pos - 2, 0), pos));
-  const opens = /\s/.test(before) ? isWholeWord || /^[^\s/.\d]/.test(after) : isInBrackets && isWholeWord;
-  const closes = /[^\s/]/.test(before) && /^([.,:;!?)"']*(\s|$)|[。，：])/.test(after) && state.delimiters.length > 0;
-  if (src[pos] === "*" && length === 2 && (opens || closes)) return false;
-  if (!silent) state.pending += src.slice(pos, pos + length);
-  state.pos += length;
-  return true;
+const OPERAND_END = /[\w)\]\p{sc=Greek}]$/u;
+const OPERAND_START = /^([\w(\p{sc=Greek}]|[.-]\d|-[a-z]\b)/u;
+const EXPONENT = /^([.-]?\d|\(-?\d)/;
+
+/** What `**` may do, between these texts. The library pairs it, unless it reads as arithmetic or code. */
+function mayBeBold(before, after) {
+  const isOperator = OPERAND_END.test(before) && OPERAND_START.test(after);
+  const isArgument = /\w\($/.test(before) || (/, $/.test(before) && /^\w+\)/.test(after));
+  const isGlob = after.startsWith("/") && !/^[^*]*[^*/]\*\*/.test(after);
+  return { opens: !isOperator && !isArgument && !isGlob, closes: !(isOperator && EXPONENT.test(after)) };
 }
+
+/** One asterisk, an underscore or a long run is taken as text. */
+const withPlainMarks = (State) =>
+  class extends State {
+    scanDelims(pos, ...rest) {
+      const { can_open, can_close, length } = super.scanDelims(pos, ...rest);
+      const isPair = this.src[pos] === "*" && [2, 3].includes(length);
+      const { opens, closes } = isPair ? mayBeBold(this.src.slice(Math.max(pos - 2, 0), pos), this.src.slice(pos + length)) : {};
+      return { can_open: Boolean(can_open && opens), can_close: Boolean(can_close && closes), length };
+    }
+  };
 
 /** A table would drop the cells beyond its header's, and take a bar in a cell's text for a border. */
 function isWholeTable(lines) {
@@ -51,7 +58,7 @@ export function literal(markdown) {
   const { escapeHtml } = markdown.utils;
   markdown.disable(LOSSY_RULES);
   markdown.normalizeLinkText = (url) => url;
-  markdown.inline.ruler.before("emphasis", "plain_marks", plainMarks);
+  markdown.inline.State = withPlainMarks(markdown.inline.State);
   markdown.core.ruler.after("block", "plain_blocks", plainBlocks);
   rules.text = (tokens, at) => `<span class="spaced">${escapeHtml(tokens[at].content)}</span>`;
   // A browser would number the items itself, and hang the numbers in a margin that may be too narrow.

@@ -25,6 +25,7 @@ export async function openCredentials({ key, secret }, clusterKey) {
     id,
     key: toHex(publicKey),
     fetchAttestation: async () => (secret ? fetchAttestation(id, toHex(publicKey), secret) : undefined),
+    showKey: async () => (clusterKey ? admission(clusterKey, toHex(publicKey)) : ""),
     async sign(url, relay, nonce) {
       const ed25519 = await sign("shoal device", nonce, url, relay);
       return { ed25519, relay, ...(clusterKey && { admission: await admission(clusterKey, ed25519) }) };

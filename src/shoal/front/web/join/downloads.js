@@ -3,14 +3,14 @@
 import { sleep } from "../page.js";
 import { choice, uniform } from "./random.js";
 import { Damaged, MAX_SLICES } from "./slice-cache.js";
-import { askFor } from "./transfer.js";
+import { askFor, Crawling } from "./transfer.js";
 
 const RETRY_MS = [1000, 4000];
 // How often that pause doubles: after failures that cost little, and after downloads that were all in vain.
 const DOUBLINGS = 1;
 const DOUBLINGS_IF_DAMAGED = 5;
 const SILENT_MS = 6000; // It leaves time for a front before the market sees a stall.
-const DETOURS = 32; // After a silent origin, so many downloads begin at a front.
+const DETOURS = 32; // After a silent or crawling origin, so many downloads begin at a front.
 
 export class Downloads {
   offer = null; // The one being fetched, also between attempts.
@@ -84,14 +84,16 @@ export class Downloads {
 
   /**
    * A front has every slice too, and may be all that this network lets through. Fronts get two tries, since the
-   * first goes on from what the origin left, which may be spoilt.
+   * first goes on from what the origin left, which may be spoilt. A source that crawls gets another turn after the
+   * rest, since the line may be what is slow.
    */
   async #download(offer) {
     const { signal } = (this.#attempt = new AbortController());
     this.#onChange();
     let doublings = DOUBLINGS;
     const fronts = this.#fronts.length ? [choice(this.#fronts), choice(this.#fronts)] : [];
-    const sources = [choice(this.#origins), ...fronts.map((front) => `${front}/slices`)];
+    const origin = choice(this.#origins);
+    const sources = [origin, ...fronts.map((front) => `${front}/slices`)];
     const isDetour = this.#detours-- > 0;
     for (const [turn, source] of (isDetour ? sources.reverse() : sources).entries()) {
       const isTrial = !turn && !isDetour && fronts.length;
@@ -100,6 +102,10 @@ export class Downloads {
       if (!error) {
         [this.trouble, this.#failuresInARow] = ["", 0];
         return void this.#failures.delete(offer.hash);
+      }
+      if (error instanceof Crawling) {
+        sources.push(source);
+        this.#detours = source === origin ? DETOURS : 0;
       }
       if (error instanceof Damaged) doublings = DOUBLINGS_IF_DAMAGED;
     }
@@ -133,7 +139,7 @@ export class Downloads {
         error instanceof RangeError
           ? "The browser won't give this much memory. Stop, and choose less."
           : `A download failed and is being retried: ${error.message}`;
-      if (this.#sliceCache.fetchedBytes(offer) <= fetchedBytes) return error;
+      if (error instanceof Crawling || this.#sliceCache.fetchedBytes(offer) <= fetchedBytes) return error;
       await sleep(uniform(...RETRY_MS));
     }
   }

@@ -11,6 +11,7 @@ import { setText, showNotice } from "./view.js";
 
 const ASK_EVERY_MS = 10_000;
 const SERVING_ASK_MS = 60_000;
+const AFTER_RELOAD_S = [2, 4, 8, 16, 32];
 
 let onAnother;
 let shown; // The identity, and its id.
@@ -19,6 +20,7 @@ let asks = 0; // Answers may pass each other, so only the last one's counts.
 let askedAt = 0;
 let connected = false;
 let isResting = false;
+let isReloaded = false; // While it lent, and it has not connected since.
 let credited = null; // Since the tap on Start, or null while this tab is not lending.
 
 /** The one that this tab shows. If the browser has erased the site's data, this tab may have its last copy. */
@@ -94,6 +96,11 @@ function askIfDue() {
   if (credited === null || total.pieces === null || !connected || Date.now() >= askedAt + SERVING_ASK_MS) askTotal();
 }
 
+/** Work that the last page did not see settled reaches the ledger later, and this one has no count of it. */
+export function noteReload() {
+  isReloaded = true;
+}
+
 /** `pieces` is the credit since the tap on Start. */
 export function noteSpell(pieces) {
   total.noteStart(pieces);
@@ -107,6 +114,8 @@ export function noteCredit(pieces, { connected: isConnected = false, unsettledPi
   const isFirst = pieces && !credited; // New labels are stored with it.
   [credited, connected, isResting] = [pieces, isConnected, false];
   if (returns || isFirst) askTotal();
+  if (returns && isReloaded) for (const seconds of AFTER_RELOAD_S) setTimeout(askTotal, 1000 * seconds);
+  isReloaded &&= !returns;
   showTotal();
 }
 

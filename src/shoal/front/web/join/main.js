@@ -1,7 +1,7 @@
 // The join page's controls.
 
 import { byId, count, sleep } from "../page.js";
-import { askToPersist, askTotal, heldIdentity, noteCredit, noteRest, noteSpell, startIdentityCard } from "./identity-card.js";
+import { askToPersist, askTotal, heldIdentity, noteCredit, noteReload, noteRest, noteSpell, startIdentityCard } from "./identity-card.js";
 import { piecesIn } from "./receipts.js";
 import { monthBytes, seesMobileData } from "./rest.js";
 import { ANOTHER_TAB, lend, someTabLends } from "./session.js";
@@ -202,6 +202,7 @@ async function open() {
   byId("start").disabled = false;
   addEventListener("pagehide", () => lending() && setLending(RESUMING));
   document.addEventListener("visibilitychange", showStopped);
+  if (lending()) noteReload();
   // A duplicated tab inherits the state of one that is still alive.
   if (lending() === SERVING && !(await someTabLends())) resumeWithLess();
   else if (lending()) start();

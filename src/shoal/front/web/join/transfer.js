@@ -9,9 +9,38 @@ const CHUNK_BYTES = 512 << 10;
 const PAGE_BYTES = 256 << 10; // An answer that ends sooner may be an error page.
 const STALL_MS = 30_000;
 const PARTIAL_CONTENT = 206;
+const CRAWL_BYTES_PER_MS = 50; // A slice would take over four hours.
+const FIRST_PERIOD_MS = 30_000;
+
+/** The source gives next to nothing, or else this device's own line is that slow. */
+export class Crawling extends Error {}
+
+/** Of the one download at a time, as in shoal/worker/transfer.py. Each try at a slice gets twice as long as the last. */
+const pace = {
+  url: "",
+  follow(url, resumes) {
+    if (url.split("/").pop() !== this.url.split("/").pop()) this.periodMs = FIRST_PERIOD_MS;
+    if (url !== this.url || !resumes) Object.assign(this, { url, beganAt: performance.now(), bytes: 0 });
+  },
+  /** By this device, so the time does not count. */
+  async heldBack(wait) {
+    const since = performance.now();
+    await wait;
+    this.beganAt += performance.now() - since;
+  },
+  crawls(bytes) {
+    this.bytes += bytes;
+    const waitedMs = performance.now() - this.beganAt;
+    if (waitedMs < this.periodMs) return false;
+    const isSlow = this.bytes < CRAWL_BYTES_PER_MS * waitedMs;
+    Object.assign(this, { periodMs: this.periodMs * (1 + isSlow), beganAt: performance.now(), bytes: 0 });
+    return isSlow;
+  },
+};
 
 /** Fills the rest of `sink`, which has `size_bytes`, `loadedBytes`, `append(chunk)` and `rewind()`. */
 export async function receive(url, sink, throttle, signal) {
+  pace.follow(url, sink.loadedBytes > 0);
   while (sink.loadedBytes < sink.size_bytes) {
     signal.throwIfAborted();
     if (traffic.bytes >= traffic.mostBytes) throw new Error("this month's data is used up");
@@ -68,7 +97,8 @@ async function receiveRange(url, sink, throttle, signal) {
       stall = watch();
       traffic.count(value.length);
       sink.append((chunk = value));
-      await throttle.admit(chunk.length);
+      if (pace.crawls(chunk.length) && sink.loadedBytes < sink.size_bytes) throw new Crawling("the origin crawls");
+      await pace.heldBack(throttle.admit(chunk.length));
     }
   } finally {
     clearTimeout(stall);

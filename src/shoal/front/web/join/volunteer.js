@@ -42,6 +42,8 @@ export class Volunteer {
   #nextCoordinator = inTurns();
   #nextDispatcher = inTurns();
   #fronts = []; // As the cluster names them.
+  #elsewhere = []; // Other fleets' fronts. They are asked while its own fail.
+  #isLost = false;
   #claiming = false;
   #cutClaims = 0; // Large ones in a row whose connection ended first.
   #closed = false;
@@ -148,7 +150,8 @@ export class Volunteer {
     const directory = await this.#readDirectory(coordinator);
     if (!directory.fleet) return directory;
     this.#cluster = directory.cluster;
-    const { offered } = await this.#readDirectory(coordinator, `?device=${this.#credentials.key}`);
+    const query = new URLSearchParams({ device: this.#credentials.key, admission: await this.#credentials.showKey() });
+    const { offered } = await this.#readDirectory(coordinator, `?${query}`);
     return this.#fleetChoice.nearest(offered, (url) => this.#readDirectory(url)).catch((error) => {
       if (this.#fleetChoice.joined) throw error;
       return directory;
@@ -157,9 +160,11 @@ export class Volunteer {
 
   async #lookAround() {
     try {
-      const coordinator = this.#nextCoordinator([OWN_URL, ...this.#fronts]);
-      const { dispatchers, coordinators, cluster, renamed } = await this.#findFleet(coordinator);
+      const coordinator = this.#nextCoordinator([OWN_URL, ...this.#fronts, ...(this.#isLost ? this.#elsewhere : [])]);
+      this.#isLost = true;
+      const { dispatchers, coordinators, cluster, renamed, elsewhere = [] } = await this.#findFleet(coordinator);
       [this.#cluster, this.nameInWelcomes] = [cluster, renamed ?? cluster];
+      [this.#elsewhere, this.#isLost] = [elsewhere, false];
       if (coordinators.length) this.#fronts = coordinators; // The trial of a restore names none.
       this.#attestation = await this.#credentials.fetchAttestation().catch((error) => {
         if (error instanceof IdTaken || !this.#attestation) throw error;
