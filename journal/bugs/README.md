@@ -65,6 +65,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After thinking, an answer lost its first indentation](an-answer-lost-its-first-indent.md)
 - [A postcode still became a number that its tool forbids](bounds-did-not-show-a-choice.md)
 - [A key that another choice lists became a number](an-unlisted-key-became-a-number.md)
+- [A value that waited for its type escaped its checks](a-waiting-value-escaped-its-checks.md)
+- [An enum under many choices held a front](an-enum-under-choices-held-a-front.md)
 - [Three formats spent the budget that keeps a postcode a string](formats-spent-a-replys-budget.md)
 - [DeepSeek V3.2's template opened the wrong turn, or none](deepseek-opened-the-wrong-turn.md)
 - [Earlier calls were garbled, rounded or refused](earlier-calls-were-garbled.md)

@@ -8,6 +8,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from shoal.text.fields import RequestError
 from shoal.text.limits import MOST_STEPS
 from shoal.text.schema.rules import Rules, TooIntricate
 from shoal.text.schema.searching import is_found
@@ -128,6 +129,32 @@ def test_a_strict_tool_still_refuses_what_suits_no_type(toy, case):  # noqa: F81
     model = Model(toy, "keyed", [tool("f", CASES[case][0], True)])
     for wrong in 101, "abc":
         assert model.reply(model.calls([("f", {"op": "a", "v": wrong, "w": 7})])) is None
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        {"anyOf": [SMALL, TEXT | {"pattern": "^(?!root$)[a-z]+$"}]},
+        {"oneOf": [INTEGER, {"type": "number"}]},
+        {"type": "object", "properties": {"ids": {"type": "array", "uniqueItems": True}}},
+    ],
+)
+def test_a_strict_tool_is_refused_for_what_no_check_enforces_in_a_value_that_waits(toy, value):  # noqa: F811
+    with pytest.raises(RequestError, match=r"can't be enforced|may overlap|look"):
+        Model(toy, "keyed", [tool("f", either(TEXT, value), True)])
+
+
+@pytest.mark.parametrize("name", WITH_TAGS)
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_value_that_waits_is_forgiven_the_same_slips_as_any_other(toy, name, strict):  # noqa: F811
+    schema = {"anyOf": [choice("a", v=TEXT), choice("b", v={"type": "array"})]}
+    model = Model(toy, name, [tool("f", schema, strict)])
+    for text, value in [('["a,]", {"b": 1,\n}, ]', ["a,]", {"b": 1}]), ('["a\nb\t\\"c"]', ['a\nb\t"c'])]:
+        for op, wanted in ("a", text), ("b", value):
+            written = model.calls([("f", {"op": op, "v": text})])
+            assert model.reply(written)[2] == [("f", {"op": op, "v": wanted})]
+    calls = [("f", {"op": "b", "v": "[,]"})]
+    assert model.reply(model.calls(calls)) == (None if strict else ("", "", calls))
 
 
 ODD = [{}, {"note": 1}, {"not": {}}, {"minimum": "1"}, {"$ref": "#/none"}, {"format": "?", "pattern": "["}]

@@ -1,5 +1,6 @@
 """What a prompt says of a schema is true, and takes bounded work."""
 
+import contextlib
 import json
 
 import pytest
@@ -11,10 +12,11 @@ from shoal.text import limits
 from shoal.text.body import Defaults
 from shoal.text.fields import RequestError
 from shoal.text.limits import Fields, outline
+from shoal.text.parsing import kinds
 from shoal.text.parsing.kinds import parameter_types
 from shoal.text.request import lowest_revision
 from shoal.text.schema import schemas
-from shoal.text.schema.rules import Rules
+from shoal.text.schema.rules import Rules, TooIntricate
 from tests.model.grammars import allows, grammar_of
 from tests.model.test_facts import DOSE, INTEGER, TEXT, closed
 from tests.model.test_tools import HELLO, TURNS, prepare
@@ -77,6 +79,18 @@ def test_an_enum_is_read_once_however_many_fields_share_it(monkeypatch):
         "integer",
     )
     assert sum(read) == 2000
+
+
+@pytest.mark.parametrize("choice", [lambda _: {}, lambda at: {"const": at}], ids=["free", "own constants"])
+def test_an_enum_is_not_read_again_for_each_of_its_choices(monkeypatch, choice):
+    read, kind_of = [], schemas.kind_of
+    for module in schemas, limits, kinds:
+        monkeypatch.setattr(module, "kind_of", lambda value: read.append(1) or kind_of(value))
+    value = {"enum": list(range(5000)), "anyOf": list(map(choice, range(1000)))}
+    assert Fields(value).kinds() == {"integer"} and not list(Fields(closed(a=value)).sentences())
+    with contextlib.suppress(TooIntricate):
+        parameter_types(closed(a=value), Rules())
+    assert len(read) < 30_000
 
 
 def test_an_error_looks_at_only_so_much_of_a_schema():

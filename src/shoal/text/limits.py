@@ -74,9 +74,11 @@ class Fields(Document):
         """The types that the whole answer may have, whichever choices are taken."""
         found: set[Kind] = set()
         with contextlib.suppress(TooIntricate):
-            for case in self.cases([self.root]):
-                listed = constants(case)
-                found.update(kinds(case) if listed is None else map(kind_of, listed.values()))
+            # Choices that share an enum share its constants too, which are read once.
+            cases = [(case, constants(case)) for case in self.cases([self.root])]
+            found.update(kind for case, listed in cases if listed is None for kind in kinds(case))
+            enums = {id(listed): listed for _, listed in cases if listed}
+            found.update(kind_of(value) for listed in enums.values() for value in listed.values())
         return found or set(get_args(Kind))
 
     def refusal(self, path: Path, limits: str = "") -> ValueRefused:
@@ -185,7 +187,7 @@ def _limits_of_choices(cases: list[Case]) -> str:
 
 def _limits_by_kind(case: Case) -> Iterator[str]:
     if (listed := constants(case)) is not None:
-        is_short = sum(map(len, listed)) <= _LONGEST_LIMIT
+        is_short = len(listed) <= _LONGEST_LIMIT and sum(map(len, listed)) <= _LONGEST_LIMIT
         yield f"one of {_constants_to_json(listed.values())}" if listed and is_short else ""
         return
     allowed = kinds(case)

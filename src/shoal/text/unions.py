@@ -22,6 +22,9 @@ _decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 _decode = json.JSONDecoder(parse_int=Decimal).decode  # `int` limits the digits.
 # Outside a string. No grammar takes such a number, and a hash may look like one.
 _HUGE_EXPONENT = re.compile(r'(?:[^"eE]|"(?:[^"\\]|\\.)*+"|[eE](?![-+]?[0-9]{4}))*+[eE]')
+# A string, a comma that follows no value, or one before a closing bracket.
+_SLIPS = re.compile(r'"(?:[^"\\]|\\.)*+"?|[\[{]\s*+,|,(?=\s*+[\]}])')
+_ESCAPES = {ord(each): json.dumps(each)[1:-1] for each in "\n\r\t"}
 _KINDS = {"{": "object", "[": "array", '"': "string", "t": "boolean", "f": "boolean", "n": "null"}
 
 
@@ -92,12 +95,17 @@ def _other(text: str, kinds: Collection[str], tags: Tags) -> str | None:
     pattern = tags.no_string(kinds)
     if not kinds or ("string" in kinds and not (pattern and re.match(pattern, text + tags.end))):
         return None
-    value = PYTHONS_WORDS.get(text.strip(), text.strip())
+    value = _SLIPS.sub(_mended, PYTHONS_WORDS.get(text.strip(), text.strip()))
     try:
         msgspec.json.decode(value, type=msgspec.Raw)
     except (msgspec.DecodeError, RecursionError):
         return None
     return None if value.startswith('"') or _HUGE_EXPONENT.match(value) else value
+
+
+def _mended(slip: re.Match[str]) -> str:
+    """As `Reading` does for a value whose type is known while it comes."""
+    return slip[0].removeprefix(",").translate(_ESCAPES) if slip[0][0] in '",' else slip[0]
 
 
 def _misses(members: dict[str, str], choice: Choice) -> tuple[int, int, int]:

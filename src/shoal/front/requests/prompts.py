@@ -112,7 +112,8 @@ class Prompts:
         work = partial(
             _prepare, request, account, vocabulary, self._engines.possible_context(vocabulary.model)
         )
-        if size_bytes <= INLINE_BYTES:
+        has_schemas = request.extras.tools or request.extras.schema  # Their choices may multiply.
+        if size_bytes <= INLINE_BYTES and not has_schemas:
             return work()
         queue = self._ordinary if size_bytes <= ORDINARY_BYTES else self._slow
         return await queue.run(work, tenant_of(account) or account, size_bytes)

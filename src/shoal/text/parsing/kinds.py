@@ -122,7 +122,10 @@ class _Keys(Document):
 
     def _values(self, case: Case, key: str) -> list[Case]:
         others = ((each.additionalProperties, *each.patternProperties.values()) for each in case)
-        return self.cases([each.properties.get(key, rest) for each, rest in zip(case, others, strict=True)])
+        found = self.cases([each.properties.get(key, rest) for each, rest in zip(case, others, strict=True)])
+        for each in found[1:]:  # Each is read in full, though `cases` counts a shared enum once.
+            self._rules.spend(len(constants(each) or ()) // _KEYS_A_STEP)
+        return found
 
     def _parse(self, schema: Schema) -> Keywords:
         return super()._parse(respelled(schema))

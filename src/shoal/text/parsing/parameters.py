@@ -58,6 +58,7 @@ class Parameters(Values):
             raise Unsupported(f"this model can't write a parameter with '{held[0]}' in its name")
         read_as, cases = self._kinds_of(name), self._document.cases(schemas)
         if UNSETTLED in read_as and cases:  # Only the call's last check knows its type.
+            self._inner.meeting(schemas)  # That check relies on this to refuse what can't be enforced.
             cases = [[Keywords(type="string")]]
         ways = [way for case in cases for way in self._ways(case, read_as)]
         return self._rules.rule(" | ".join(dict.fromkeys(ways))) if ways else None

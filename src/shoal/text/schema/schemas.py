@@ -83,6 +83,15 @@ class Keywords(msgspec.Struct, dict=True, rename=lambda name: "$ref" if name == 
     def by_identity(self) -> dict[str, Any]:
         return {_identity(value): value for value in self.enum or []}
 
+    @cached_property
+    def places(self) -> dict[str, int]:
+        return {identity: at for at, identity in enumerate(self.by_identity)}
+
+    @cached_property
+    def narrowed(self) -> dict[object, tuple[object, dict[str, Any]]]:
+        """What `constants` has left of its enum. Thousands of choices may share that."""
+        return {}
+
 
 Case = list[Keywords]  # One way to meet a schema: a value meets all of these, their applicators aside.
 
@@ -104,12 +113,16 @@ def kinds(case: Case) -> list[Kind]:
 
 def constants(case: Case) -> dict[str, Any] | None:
     """The only values that it allows, each under a text that equal values share. None if it names none."""
-    named = [each.by_identity for each in case if each.enum is not None]
-    if not named:
+    parts = [each for each in case if each.enum is not None]
+    if not parts:
         return None
-    allowed = kinds(case)
-    shared = ((key, value) for key, value in named[0].items() if all(key in other for other in named))
-    return {key: value for key, value in shared if kind_of(value) in allowed}
+    first, allowed, named = parts[0], kinds(case), [each.by_identity for each in parts]
+    if (by := (*map(id, named), *allowed)) not in first.narrowed:
+        shared = (key for key in min(named, key=len) if all(key in other for other in named))
+        values = ((key, named[0][key]) for key in sorted(shared, key=first.places.__getitem__))
+        kept = {key: value for key, value in values if kind_of(value) in allowed}
+        first.narrowed[by] = named, kept  # It keeps the others, so that no id is reused.
+    return first.narrowed[by][1]
 
 
 def _identity(value: object) -> str:
