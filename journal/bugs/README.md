@@ -557,6 +557,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A gap in the WAL brought back a pause of jobs](a-gap-brought-back-a-pause.md)
 - [A gap in the WAL, or a restore, brought back a refused batch](a-refused-batch-came-back.md)
 - [A repair did not name an id of which only the checksum was left](a-gap-left-only-an-ids-checksum.md)
+- [A repair found no damage in a store that its coordinator refused](a-repair-passed-a-refused-store.md)
 - [A repair revived a volunteer's key that damage had hidden](damage-hid-a-key-from-its-end.md)
 - [A delete by a damaged index did nothing, or took another record](a-delete-trusted-the-index.md)
 - [A repair brought back use and jobs that a restore had forgotten](a-repair-undid-a-restore.md)

@@ -27,7 +27,9 @@ HOUR_S = 3600
 class Ledger:
     def __init__(self):
         self.store, self.earned, self.calls = MemoryStore(), Counter(), []
-        self.store.records[identity.KEY] = Record(identity.encode(identity.StoreIdentity("live")), 1)
+        self.store.records[identity.KEY] = Record(
+            identity.encode(identity.StoreIdentity("live", beats={"c": 5})), 1
+        )
         self.folder, self.now_s = Folder(self.store), 0
 
     async def work(self, is_undated=False):

@@ -352,3 +352,12 @@ def test_a_new_id_whose_row_lay_in_a_gap_is_named_and_stays_used(lone, is_index_
             data[at : at + FRAME_BYTES] = bytes(FRAME_BYTES)
     wal_of(lone).write_bytes(data)
     assert "request/last" in lone.repair("--yes") and lone.values()["request/last"] == b"lost"
+
+
+def test_a_store_that_only_its_folder_knows_to_lack_writes_is_repaired(lone):
+    further = lone.use(identity.read).after_beat("c")
+    asyncio.run(identity.Witness(lone.settings.dir).save(identity.seen_after(None, further)))
+    assert lone.try_repair(input="n").exit_code
+    assert "lacks writes that this coordinator has seen" in lone.repair("--yes")
+    repaired = lone.use(identity.read)
+    assert repaired.owed and repaired.follows(further, shared=False, may_found=False)

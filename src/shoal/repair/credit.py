@@ -49,8 +49,6 @@ async def _take_twins(mending: Mending) -> None:
 
 async def _renew_twins(mending: Mending) -> None:
     """A fold may have passed one over. The fold under way has yet to write its own."""
-    head = msgspec.msgpack.decode(stored, type=Head) if (stored := await mending.get(records.HEAD)) else None
-    folding = head.serial if head and head.fold else None
 
     async def renew(twin: str, copy: bytes | None) -> None:
         value = await mending.get(key := records.original_of(twin))
@@ -59,7 +57,7 @@ async def _renew_twins(mending: Mending) -> None:
         if twin in mending.lost or key in mending.changes:
             mending.changes[twin] = value
         elif value and key.startswith(records.SHARDS):
-            if _decode(value, TotalsShard).serial != folding:
+            if not await _is_being_folded(mending, _decode(value, TotalsShard)):
                 mending.changes[twin] = value
                 mending.tell(twin, "it was behind its shard, and nothing is lost")
         elif value and mending.damage.may_have_hidden(twin):
@@ -69,6 +67,11 @@ async def _renew_twins(mending: Mending) -> None:
         await renew(twin, copy)
     for twin in mending.lost_under(records.TWINS):
         await renew(twin, None)
+
+
+async def _is_being_folded(mending: Mending, shard: TotalsShard) -> bool:
+    head = msgspec.msgpack.decode(stored, type=Head) if (stored := await mending.get(records.HEAD)) else None
+    return bool(head and head.fold and head.serial == shard.serial)
 
 
 async def _mend_lost(mending: Mending) -> None:

@@ -35,10 +35,11 @@ class Damage:
     is_fenced: bool = True  # It tells the format, if the identity is lost.
     lost_writes: int = 0  # The last that were confirmed.
     is_behind_backup: bool = False
+    is_behind_folder: bool = False  # Its coordinator has seen it further on.
 
     @property
     def voids_promises(self) -> bool:
-        return self.has_unnamed or self.is_behind_backup or bool(self.lost_writes)
+        return self.has_unnamed or self.is_behind_backup or self.is_behind_folder or bool(self.lost_writes)
 
     def may_have_hidden(self, key: str) -> bool:
         """A writer may have passed over such a record, so even a sound copy may lack a change."""

@@ -31,6 +31,8 @@ async def plan(store: Store, damage: Damage, settings: Settings, file: Path | No
     is_current = damage.is_fenced and await mending.get(BEGUN) is None
     likely = (folders.format_of(settings.dir) or formats.FORMAT) if is_current else formats.FIRST
     own = identity.decode(stored) if stored else seen and replace(_as_stored(seen), format=likely)
+    if own and seen and own.id == seen.id and is_embedded(settings):
+        damage.is_behind_folder = own.is_behind(seen)
     if file:
         await _take_backup(mending, file, own, is_stored=bool(stored))
     known = saved.fleets if (saved := read_saved(settings.dir)) else ()

@@ -33,6 +33,8 @@ def repair(config: Settings, file: Path | None, yes: bool) -> None:
     def agree(damage: Damage) -> None:
         if damage.lost_writes:
             click.echo(f"The store lacks the last {damage.lost_writes} writes that it confirmed.")
+        elif damage.is_behind_folder:
+            click.echo("The store lacks writes that this coordinator has seen in it.")
         if damage.is_behind_backup:
             click.echo("The backup has writes that the store has lost. The repair takes those from it.")
         if damage.has_unnamed:
