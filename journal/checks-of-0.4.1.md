@@ -49,7 +49,6 @@ A model-run tester tried the later fixes with real processes, and found seven bu
 
 ## Leads that nobody followed
 
-- By reading, a batch is refused while its model's longest fleet is paused or cut off from the store, though the called fleet could run it.
 - By reading, a repair does not name a new id of which only the checksum is left.
 - The types `typing.Optional[str]` and `Union[str, None]` are read as any type.
 - A key of the types string and number gets 422 for `12e4567890123456789012345`, even if its tool is not strict.
@@ -107,5 +106,5 @@ But under starvation, replies ran 3 to 12% slower than at `b350c3c6`, in five pa
 | --- | --- |
 | `test_slow_layers`, for quicker growth | Needlessly laxer, and put back |
 | `test_cadence`, with its pins | It had lost one bound, which is back |
-| `cluster/test_moving_jobs` | Weaker. It had demanded half of the bug of swapped names. Its toys now have the same weights, so it no longer moves a batch across versions |
+| `cluster/test_moving_jobs` | Weaker. It had demanded half of the bug of swapped names. Its toys now have the same weights, so it no longer moves a batch across versions. It has since got its two versions back |
 | `checks/conduct.py` | As strict |

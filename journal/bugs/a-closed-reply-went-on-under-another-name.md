@@ -11,4 +11,7 @@ The tester also read that an open fleet's begun job could move to a closed one. 
 
 **Tests.** The first four in `tests/front/fleets/test_lookalikes.py`.
 
-**Cost and what is left.** A reply that a fleet began while closed gets 410 once no closed fleet has its version, also if that same fleet was opened. A signed id of 0.4.0 whose retry names the open model still runs there. It can't be told from one that the open fleet began, and to refuse both would fail plain retries: see `tests/open/test_names.py`.
+**Cost and what is left.** A reply that a fleet began while closed gets 410 once no closed fleet has its version, also if that same fleet was opened.
+
+**Signed ids of 0.4.0.** One whose retry named the open model still ran there. It can't be told from one that the open fleet began, and we had seen only two ways: to run both there, or to refuse both. But a version gives the same answer anywhere. So both now go on in the closed fleet, if that has their version.
+An open fleet's reply from before the upgrade then waits while that closed fleet is away. The test is `test_so_does_one_whose_id_names_no_model`.

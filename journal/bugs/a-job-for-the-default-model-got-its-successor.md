@@ -10,7 +10,7 @@
 
 **Test.** `test_a_job_for_the_default_model_is_not_answered_by_its_successor` in `tests/front/fleets/test_later_changes.py`.
 
-**Cost and what is left.** Such a job now fails with `model_not_found` if no fleet has its model. In a cluster of one open fleet, every name still means whichever model that serves.
+**Cost and what is left.** Such a job then failed with `model_not_found` if no fleet has its model. In a cluster of one open fleet, every name still means whichever model that serves.
 
 **A fault of the fix.** A model-run tester changed `served_model_name` in one of two fleets, with the same version. Waiting jobs that named no model failed with `model_not_found`, since they ask for the old name. So did those that gave the old name. Beside a closed fleet, a broken stream's retry got a 410 that calls its version retired.
 
@@ -25,6 +25,15 @@ An idempotency record says whether its fleet was closed, and so does one bit of 
 | Compare the manifests' names | All toys have one, and so may two fine-tunes |
 | Any fleet with the version stands in | Two names for the same weights may be meant to keep requests apart |
 
-**What is left.** A job fails if both the name and the version have changed, since nothing tells that from a successor. Jobs and ids of 0.4.0 have neither new fact, and keep the stricter rules. The first has a test in `tests/open/test_names.py`. Signed ids have [since got their names](a-signed-id-got-a-false-409.md).
-
 **Its tests.** `tests/front/fleets/test_renaming.py`, and `tests/cluster/test_moving_jobs.py` with real processes.
+
+## A new name and a new version
+
+A job still failed if both had changed, in either order. We had looked for a way to tell that from a successor, and there is none. But a job needs no successor: it can keep the model that it had.
+
+**Fix.** A card lists its fleet's former names, each with the last version that had it, until that retires. A job that waits under such a name holds that version and runs on it, as if it had named it. This also covers a plain replacement by another model, which had failed the job, and jobs of 0.4.0.
+So the first row of the table above was half right. Former names alone would let a successor answer. With their versions they don't.
+
+**Tests.** `test_a_job_gets_the_last_version_that_had_its_name` in `tests/front/fleets/test_renaming.py`, and `tests/steward/test_cards_of_a_leader.py`.
+
+**Cost.** The old version stays until those jobs have run, even if a twin could run them. On a fleet with room for only two versions, [the next publish waits for that](a-pinned-job-failed-after-a-publish.md).

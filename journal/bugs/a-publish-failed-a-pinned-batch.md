@@ -12,6 +12,8 @@
 An upload already splits its file into lines, so it now notes the versions that they name, by one search of the bytes. A batch keeps its home's version if that is among them. This does not tie the batch to fleets with that version, so its other lines still run at a stand-in.
 A false match, such as a `model` in a line's metadata, only keeps a version for longer. The test is `test_a_later_line_keeps_the_version_that_it_names_through_a_publish`.
 
-**What remains.** A file of 0.4.0 has no such note, and a batch of 0.4.0 does not say which version accepted it (`tests/open/test_old_batches.py`). The upgrade could read all open batches' files, which was not tried. A version that is written with JSON's escapes, or comes after 64 others, is not noted.
+**Files of 0.4.0** have no such note. The front that runs their batch now reads the file first, and ties the batch to the version of its fleet that some line names. That covers a batch that 0.4.0 accepted too, with no step in the upgrade. It looks at every version that has not retired, so a publish would have to finish and retire the old one during that reading to win the race. Such a batch reads its file twice. The test is `test_a_later_line_of_an_old_file_keeps_its_version`.
+
+**What remains.** A version that is written with JSON's escapes, or comes after 64 others, is not noted.
 
 **Test.** `test_a_batch_that_names_its_version_outlasts_a_publish`.

@@ -10,4 +10,6 @@
 
 **Tests.** `test_after_a_swap_of_names_a_retry_keeps_the_name_that_it_had`, and the first one, in `tests/front/fleets/test_lookalikes.py`.
 
-**Cost and what is left.** Such an id is seven characters longer. One from 0.4.0, or from a cluster that then had one fleet, has no name and keeps the old rule: see `tests/open/test_names.py`.
+**Ids without a name.** One from 0.4.0, or from a cluster that then had one fleet, kept the old rule. Now every new id has its name. One of 0.4.0 passes for any name under which some fleet has served its version, which [the cards remember](a-job-for-the-default-model-got-its-successor.md#a-new-name-and-a-new-version). Any other listed name still gets 409. The tests are the two with `409` in the same file.
+
+**Cost.** An id is seven characters longer, in every chunk of a stream.

@@ -10,4 +10,13 @@
 
 **Test.** The one with `the_other_is_stopped` in `tests/cluster/test_fleets.py`. Its first form stopped each fleet in turn. The first passed, and the second left no majority: the log showed that the member which had just returned was still catching up, without a vote. That is two faults at once, so it now stops one, and checks that the three members are of three fleets.
 
-**Cost and what is left.** One more `mongod`, steward and origin, and a third row in the status. A folder of 0.4.0 keeps the members that it has.
+**Cost and what is left.** One more `mongod`, steward and origin, and a third row in the status.
+
+**Folders of 0.4.0.** One with two members gains the third at its first start after the upgrade (`tests/cli/test_members_of_up.py`). Two ways to add it in the upgrade's own run were tried on a real folder of 0.4.0.
+
+| Way | Result |
+| --- | --- |
+| Start it with the others | It worked, but it joined before the upgrade. That may be declined, and leave 0.4.0 a store with a member that it does not know |
+| List it, and start it after the upgrade | The other two waited for it, and the upgrade gave up after 120 s |
+
+A folder with several coordinators for each model has three members already, most of them in `main` (`tests/open/test_fleets.py`). To spread them, `shoal up` would have to replace members, which was not tried.

@@ -11,6 +11,6 @@ Refusing every version that had another name would have been simpler. But an ope
 
 **Tests.** `test_a_fleet_that_takes_a_models_name_does_not_get_its_jobs` and `test_after_a_swap_of_names_a_line_for_the_other_model_is_still_refused` in `tests/front/fleets/test_lookalikes.py`.
 
-`tests/cluster/test_moving_jobs.py` had demanded half of this bug: a fleet took the other's name, and was to answer its waiting batch with its own weights. That is also the state in the middle of a swap. The test's two fleets now have the same weights, and its assertions are unchanged. Nobody else has read that change yet.
+`tests/cluster/test_moving_jobs.py` had demanded half of this bug: a fleet took the other's name, and was to answer its waiting batch with its own weights. That is also the state in the middle of a swap. For a while the test's two fleets had the same weights, which was weaker. They differ again, and the batch that moves across versions is one that comes after the new name.
 
 **Cost.** A job's records grow by about 30 bytes for each fleet with another model. While its renamed fleet is away, a job waits though a twin with the old name and another version could run it.

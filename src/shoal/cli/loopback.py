@@ -27,6 +27,7 @@ from shoal.cli.resuming import (
     last_secret,
     read_choices,
 )
+from shoal.cluster.stores import is_of_earlier_release
 from shoal.config.ports import check_free
 from shoal.config.settings import STORE_MEMBERS, load_settings
 from shoal.deploy.local import (
@@ -265,12 +266,18 @@ class LoopbackCluster:
         return [LocalCoordinator(settings, secret.text()) for settings in plan]
 
     def _store_members(self, count: int) -> list[str]:
-        """Each is of another fleet, so that the store outlives any one. A folder keeps those that it has."""
+        """Each is of another fleet, so that the store outlives any one.
+
+        A folder keeps those that it has. It gains none in its upgrade, which may be declined.
+        """
         if len(self._models) == 1 or "store_uri" in self._wishes.settings:
             return []
-        for config in sorted(self._folder.glob("c[0-9]*/shoal.toml")):
-            return list(load_settings(config).store_members)
-        return [f"c{index}" for index in range(0, count + 1, self._choices.coordinators)][:STORE_MEMBERS]
+        last = [load_settings(config) for config in sorted(self._folder.glob("c[0-9]*/shoal.toml"))]
+        kept = list(last[0].store_members) if last else []
+        if any(map(is_of_earlier_release, last)):
+            return kept
+        wanted = [f"c{index}" for index in range(0, count + 1, self._choices.coordinators)]
+        return list(dict.fromkeys([*kept, *wanted]))[:STORE_MEMBERS]
 
     def _knows_all_fleets(self, status: dict[str, Any]) -> bool:
         return sum(bool(each["serving"] and each["reached"]) for each in status["fleets"]) >= len(

@@ -30,6 +30,7 @@ class Fleet(msgspec.Struct, frozen=True, omit_defaults=True):
     device_share: float = 1.0
     model: str = ""  # The name under which it serves.
     own_name: str = ""  # Its manifest's, which `served_model_name` may replace.
+    former_names: dict[str, str] = {}  # Each with the last version that had it, until that retires.
     context: int = 0
     versions: tuple[str, ...] = ()
     serving: str | None = None
@@ -41,9 +42,21 @@ class Fleet(msgspec.Struct, frozen=True, omit_defaults=True):
     is_away: bool = False  # Its card has stood still. The leader that reads it adds this.
     is_stalled: bool = False  # For a while, no device has held some slice of its serving version.
 
+    @property
+    def names(self) -> list[str]:
+        return list(filter(None, [self.model, *self.former_names]))
+
     def has(self, version: str) -> bool:
         """By its hash, or the beginning of that."""
         return any(each.startswith(version) for each in self.versions)
+
+    def after(self, last: "Fleet") -> "Fleet":
+        """With the names that its `last` card knew."""
+        names = last.former_names | {last.model: last.serving or ""}
+        kept = {
+            name: at for name, at in names.items() if name not in ("", self.model) and at in self.versions
+        }
+        return msgspec.structs.replace(self, former_names=kept)
 
     def without_hosts(self) -> "Fleet":
         return msgspec.structs.replace(self, addresses={}, entrances=())

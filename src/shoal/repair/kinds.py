@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from shoal.cluster import admin_keys, bans, publication, state
+from shoal.cluster import admin_keys, bans, contexts, publication, state
 from shoal.cluster.endings import pages
 from shoal.cluster.endings.entries import FIRST_STAMP
 from shoal.cluster.fleets import CARDS_PREFIX
@@ -19,7 +19,6 @@ from shoal.config.secrets import in_use
 from shoal.front.accounts import use_records
 from shoal.front.accounts.legacy import PREFIX as OLD_TOTALS
 from shoal.front.charges import Page, Total
-from shoal.front.engines import contexts
 from shoal.front.ids import answers, checkpoints, orphans
 from shoal.front.ids import records as ids
 from shoal.front.jobs import pausing

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from shoal.cluster import contexts
 from shoal.cluster.fleets import Card, Figures, Fleet, does_chores
 from shoal.cluster.publication import Publication, read_choice, read_publication
 from shoal.cluster.state import MEMBERS_PREFIX, STATE_KEY, CoordinatorRecord, State, round_s
@@ -32,6 +33,7 @@ log = logging.getLogger(__name__)
 MAX_COUNTED_ROUND_S = 1.0
 WAIT_LOGGED_EVERY_S = 10.0
 CHORES_LOOK_S = 0.5
+CONTEXTS_LOOK_S = 5.0
 MOST_SPREAD_MS = 10.0  # Between a fleet's coordinators. A token may make that trip at every layer.
 MARKET_STATUS_KEPT_S = 0.25  # Every front asks for it, and it lists every slice.
 
@@ -50,7 +52,8 @@ class Leader:
         self._followed_unused: frozenset[str] = frozenset()
         self._market_rebuilt = self._lacks_manifest = False
         self._picks: dict[str, Picks] = {}  # Of the versions in the map, and the wanted one.
-        self._wait_due_at = 0.0
+        self._wait_due_at = self._contexts_due_at = 0.0
+        self._seen: dict[str, contexts.Seen] = {}  # Of engines that are away too.
         self._kept_status: tuple[float, dict[str, Any]] | None = None  # And when it was made.
 
     async def run(self) -> None:
@@ -163,7 +166,8 @@ class Leader:
         name, context = (last.own_name, last.context) if serving == last.serving else ("", 0)
         if manifest := serving and self._role.library.manifest(serving):  # An empty disk has none yet.
             name, most = manifest.name, manifest.architecture.context
-            context = min(max((each.context for each in members), default=0) or most, most)
+            held = [contexts.held_of(serving or "", each.contexts) for each in self._seen.values()]
+            context = min(max([*held, *(each.context for each in members)], default=0) or most, most)
         return Fleet(
             name=settings.fleet,
             epoch=self.epoch,
@@ -180,7 +184,7 @@ class Leader:
             members=tuple(planned.members),
             addresses=planned.addresses,
             entrances=tuple(each.entrance for each in members if each.entrance),
-        )
+        ).after(last)
 
     def _market_status(self) -> dict[str, Any]:
         if self._kept_status is None or time.monotonic() - self._kept_status[0] > MARKET_STATUS_KEPT_S:
@@ -198,6 +202,7 @@ class Leader:
         choice, members, _ = await asyncio.gather(
             self._read_choice(state), self._store.scan(MEMBERS_PREFIX), cards.read(elapsed_s)
         )
+        await self._read_contexts(cards)
         wanted, has_staging = choice
         is_staged = await self._read_publications(state, wanted) or (
             has_staging and wanted != state.map.serving
@@ -229,6 +234,14 @@ class Leader:
         self._inform_market(gbit or self._role.settings.origin_gbit, self._planner.unused)
         for name in roster.gone:
             await self._store.delete(MEMBERS_PREFIX + name)
+
+    async def _read_contexts(self, cards: Cards) -> None:
+        """So that other fleets' fronts go by the same context as this one's."""
+        if time.monotonic() >= self._contexts_due_at:
+            with sound.passing_damage():
+                record = await self._store.get(contexts.KEY) if len(cards.all) > 1 else None
+                self._seen = contexts.decode(record.value if record else b"")
+            self._contexts_due_at = time.monotonic() + CONTEXTS_LOOK_S
 
     async def _read_choice(self, state: State) -> tuple[str | None, bool]:
         with sound.passing_damage():

@@ -26,7 +26,8 @@ class TwoFleets(Rig):
             version = self.models[version].version
             entrances = (Entrance(own.name, own.url, own.url, own.public_host),)
             card = Fleet(own.fleet, is_closed=own.closed, model=name, entrances=entrances)
-            fleets.append(replace(card, versions=(version,), serving=version))
+            last = next((each for each in role.fleets if each.name == own.fleet), card)
+            fleets.append(replace(card, versions=(version,), serving=version).after(last))
             await overwrite(self.store, CARDS_PREFIX + own.fleet, msgspec.msgpack.encode(Card(fleets[-1])))
             fronts, engines = [Coordinator(own.name, own.url, "")], [self._processes[index]]
             role.map = ClusterMap(1, 1, own.name, fronts, engines, [], [], [version], version)

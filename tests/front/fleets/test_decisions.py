@@ -207,7 +207,7 @@ async def test_a_job_that_another_fleet_has_begun_ends_there_when_its_own_return
     async with sdk(rig.urls[1]) as client:
         id = (await client.responses.create(**job())).id
         rig.lose_far_fleet(is_away=True)
-        await rig.next_stream()
+        (await rig.next_stream()).send(1)
         await until(lambda: not far.runner.tasks)
         rig.script(automatic=True)
         await rig.arrange(*TWO_VERSIONS)

@@ -1,6 +1,7 @@
 """Models, contexts and cards change while a job waits, or before a request is retried."""
 
 import asyncio
+import contextlib
 import json
 from types import SimpleNamespace
 
@@ -8,7 +9,10 @@ import openai
 import pytest
 from msgspec.structs import replace
 
+from shoal.front import errors
+from shoal.front.fleets.choice import Home
 from shoal.front.jobs import streams
+from shoal.front.jobs.records import BatchJob
 from tests.front.fleets.test_decisions import (
     TWO_VERSIONS,
     change_card,
@@ -188,6 +192,44 @@ async def test_a_followed_job_leaves_a_fleet_that_lacks_devices_and_its_stream_r
         await until(lambda: rests and not far.runner.tasks)
         (await rig.next_stream()).send()
         assert [event async for event in events][-1].response.output
+
+
+@pytest.mark.parametrize("has_stored", [False, True])
+async def test_a_batch_is_accepted_once_while_the_longest_fleet_gives_503(rig, monkeypatch, has_stored):
+    await rig.arrange(*ONE_MODEL)
+    await shrink(rig, 0, 40)
+    accept = (far := rig.fronts[1]._jobs.runner).accept
+
+    async def fail(*given):
+        if has_stored:
+            await accept(*given)
+        raise errors.store_away(False)
+
+    monkeypatch.setattr(far, "accept", fail)
+    monkeypatch.setattr(far.withdrawals, "on_failure", lambda *_: contextlib.nullcontext())  # It can't.
+    async with sdk(rig.urls[0]) as client:
+        id = await new_batch(client.with_options(max_retries=0), chat(max_tokens=2))
+        change_card(rig, 1, is_away=True)
+        assert (await only_result(client, id)).get("choices")
+    assert [each.id async for each in rig.fronts[0]._jobs.storage.each_head(BatchJob, "batch/")] == [id]
+
+
+@pytest.mark.parametrize("is_accepted_by_0_4_0", [False, True])
+async def test_a_later_line_of_an_old_file_keeps_its_version(rig, monkeypatch, is_accepted_by_0_4_0):
+    monkeypatch.setattr("shoal.front.jobs.files.with_versions", lambda *_: None)  # As 0.4.0 stored it.
+    if is_accepted_by_0_4_0:
+        monkeypatch.setattr(rig.fronts[0]._router, "home_for", lambda *_: Home("main", "near"))
+    old, new = (model.version for model in rig.models)
+    await rig.fill(0)
+    async with asyncio.timeout(TIMEOUT_S), sdk(rig.urls[0]) as client:
+        id = await new_batch(client, chat(), chat(model=old))
+        await until(lambda: rig.roles[0].busy_versions() == [old])
+        publish_beside(rig, new)
+        make_room(rig, 0)
+        while (batch := await client.batches.retrieve(id)).status != "completed":
+            await asyncio.sleep(0.02)
+    assert batch.request_counts.completed == 2
+    await until(lambda: not rig.roles[0].busy_versions())
 
 
 @pytest.mark.parametrize("spell", [str, str.upper, lambda version: version[:12]])

@@ -21,10 +21,19 @@ from tests.front.jobs.clients import job, sdk
 from tests.front.scripted import TIMEOUT_S, chat, until
 
 SAME_WEIGHTS = ("public", 0), ("secret", 0)
+TWO_CLOSED = ("lab", 0), ("hr", 0)
 
 
 def fleet(name, model, version, **more):
     return Fleet(name, model=model, versions=(version,), serving=version, **more)
+
+
+async def break_off_as_0_4_0(rig, monkeypatch, name, front):
+    """Under an id of its own, which names neither the model nor the fleet."""
+    with monkeypatch.context() as earlier:
+        earlier.setattr("shoal.front.requests.admission.REPLY_REVISION", 9)
+        earlier.setattr("shoal.front.requests.admission.tag_of", lambda name: "")
+        return await break_off(rig, chat(model=name), None, front)
 
 
 @pytest.mark.parametrize("id", ["given", None])
@@ -53,8 +62,16 @@ async def test_so_does_one_that_0_4_0_began(rig, monkeypatch, id):
     assert (await rig.ask(chat(model=""), id))[0] == 200 and rig.chats_at() == ["c1"]
 
 
-async def test_so_does_one_that_is_retried_as_a_job(rig):
+@pytest.mark.parametrize("name", ["public", "secret", ""])
+async def test_so_does_one_whose_id_names_no_model(rig, monkeypatch, name):
     await rig.arrange(*SAME_WEIGHTS, closed=[1])
+    id = await break_off_as_0_4_0(rig, monkeypatch, "secret", 1)
+    assert (await rig.ask(chat(model=name), id))[0] == 200 and rig.chats_at() == ["c1"]
+
+
+@pytest.mark.parametrize("closed", [[1], [0, 1]])
+async def test_so_does_one_that_is_retried_as_a_job(rig, closed):
+    await rig.arrange(*SAME_WEIGHTS, closed=closed)
     rig.script(automatic=False)
     body, id = job(model="secret") | {"background": False, "stream": True}, {"Idempotency-Key": "id"}
     async with rig.session.post(f"{rig.urls[1]}/v1/responses", json=body, headers=id):
@@ -139,3 +156,81 @@ async def test_a_fleet_that_lacks_devices_binds_no_job_that_a_twin_could_run(rig
         rig.roles[1].uncovered = []
         change_card(rig, 1, is_stalled=False)
         assert (await ended(client, id)).system_fingerprint == rig.models[1].version
+
+
+@pytest.mark.parametrize("trouble", ["is_stalled", "is_away"])
+def test_a_closed_fleets_begun_job_goes_only_to_a_closed_one_with_its_models_name(trouble):
+    home, lab = Home("hr", "hr", is_closed=True, version="0"), fleet("lab", "lab", "0", is_closed=True)
+    own, twin = (
+        fleet("hr", "hr", "0", is_closed=True, **{trouble: True}),
+        fleet("b", "hr", "0", is_closed=True),
+    )
+    assert keeper_of(home, "0", [own, lab]) in (own, None)
+    assert keeper_of(home, "0", [lab]) is None
+    assert keeper_of(home, "0", [own, lab, twin]) is twin
+
+
+@pytest.mark.parametrize("id", ["given", None])
+@pytest.mark.parametrize("fate, status", [("well", 200), ("lost", 503), ("replaced", 410)])
+async def test_a_closed_fleets_reply_goes_on_in_no_closed_one_of_another_name(rig, id, fate, status):
+    await rig.arrange(*TWO_CLOSED, closed=[0, 1])
+    id = await break_off(rig, chat(model="hr"), id, 1)
+    if fate == "lost":
+        rig.lose_far_fleet()
+    if fate == "replaced":
+        await rig.arrange(("lab", 0), ("lab", 1), closed=[0, 1])
+    assert (await rig.ask(chat(model=""), id))[0] == status
+    assert rig.chats_at() == ["c1"] * (status == 200)
+
+
+@pytest.mark.parametrize("id", ["given", None])
+async def test_it_does_go_on_in_a_closed_twin(rig, id):
+    await rig.arrange(("hr", 0), ("hr", 0), closed=[0, 1])
+    id = await break_off(rig, chat(model="hr"), id, 1)
+    rig.lose_far_fleet()
+    assert (await rig.ask(chat(model="hr"), id))[0] == 200 and rig.chats_at() == ["c0"]
+
+
+@pytest.mark.parametrize("later", [(("org/far", 0), ("near", 1)), (("near", 0), ("org/far", 0))])
+@pytest.mark.parametrize("front", [0, 1])
+@pytest.mark.parametrize("is_old", [False, True])
+async def test_an_id_from_one_fleet_or_from_0_4_0_gets_no_false_409(rig, monkeypatch, is_old, later, front):
+    if is_old:
+        id = await break_off_as_0_4_0(rig, monkeypatch, "near", 0)
+    else:
+        rig.roles[0].fleets = rig.roles[0].fleets[:1]
+        id = await break_off(rig, chat(model="near"), None, 0)
+    await rig.arrange(*later)
+    status, answer = await rig.ask(chat(model="near"), id, front=front)
+    assert (status, answer.get("model"), rig.chats_at()) == (200, "near", ["c0"])
+
+
+async def test_an_id_from_0_4_0_gets_409_for_a_name_that_its_version_never_had(rig, monkeypatch):
+    id = await break_off_as_0_4_0(rig, monkeypatch, "near", 0)
+    assert await code_of(rig, chat(model="org/far"), id) == (409, "id_reused")
+
+
+@pytest.mark.parametrize("has_hung", [False, True])
+async def test_beside_a_twin_with_another_version_a_job_is_bound_only_once_devices_work_on_it(rig, has_hung):
+    await rig.arrange(*TWO_VERSIONS)
+    rig.engines[0].automatic = False
+    replies = rig.fronts[0]._replies
+    async with sdk(rig.urls[0]) as client:
+        ids = [(await client.responses.create(**job(model="near"))).id for _ in range(5)]  # Over its turns.
+        streams = [await rig.next_stream() for _ in ids]
+        await until(lambda: all(each.running and each.running[0]._has_started for each in replies.open))
+        for stream in [] if has_hung else streams:
+            stream.send(1)
+        entries = rig.fronts[0]._jobs.runner.roster.queue_entries
+        await until(lambda: has_hung or all(each.version for each in entries.values()))
+        change_card(rig, 0, is_stalled=True)
+        for stream in [] if has_hung else streams:
+            stream.send()
+        for id in ids:
+            assert (await ended(client, id)).system_fingerprint == rig.models[has_hung].version
+
+
+@pytest.mark.parametrize("front", [0, 1])
+async def test_every_front_gives_404_if_only_an_open_fleet_has_a_model_that_must_be_closed(rig, front):
+    await rig.arrange(("public", 0), ("secret", 1), closed=[1])
+    assert await code_of(rig, chat(model="public:closed"), front=front) == (404, "model_not_found")

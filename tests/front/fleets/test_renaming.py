@@ -1,4 +1,4 @@
-"""A fleet's `served_model_name` changes, and its version stays."""
+"""A fleet's `served_model_name` changes."""
 
 import pytest
 
@@ -12,7 +12,7 @@ from tests.front.fleets.test_decisions import (
     short_pauses,  # noqa: F401
 )
 from tests.front.fleets.test_forwarding import code_of
-from tests.front.fleets.test_later_changes import break_off
+from tests.front.fleets.test_later_changes import break_off, publish_beside
 from tests.front.jobs.clients import job, sdk
 from tests.front.scripted import chat, until
 
@@ -91,3 +91,28 @@ async def test_an_id_of_0_4_0_does_not_pass_for_an_open_fleets(rig, monkeypatch,
         id = await break_off(rig, chat(model="near"), id, 0)
     await rig.arrange(("renamed", 0), ("secret", 1), closed=[1])
     assert (await code_of(rig, chat(model="near"), id))[0] == 410 and rig.chats_at() == []
+
+
+@pytest.mark.parametrize("name", ["", "near"])
+@pytest.mark.parametrize("is_batch", [False, True])
+@pytest.mark.parametrize("is_renamed_first", [False, True])
+async def test_a_job_gets_the_last_version_that_had_its_name(rig, name, is_batch, is_renamed_first):
+    await rig.fill(0)
+    async with sdk(rig.urls[0]) as client:
+        if is_batch:
+            id = await new_batch(client, chat(model=name))
+        else:
+            id = (await client.responses.create(**job(model=name))).id
+        assert not rig.roles[0].busy_versions()
+        if is_renamed_first:
+            await rig.arrange(("renamed", 0), ("org/far", 1))
+            publish_beside(rig, rig.models[1].version)
+        else:
+            await rig.arrange(("near", 1), ("org/far", 1))
+            await rig.arrange(("renamed", 1), ("org/far", 1))
+        version = rig.models[not is_renamed_first].version
+        assert rig.roles[0].busy_versions() == [version]
+        make_room(rig, 0)
+        answer = await only_result(client, id) if is_batch else (await ended(client, id)).to_dict()
+    assert (answer.get("model"), answer.get("system_fingerprint")) == ("near", version)
+    await until(lambda: not rig.roles[0].busy_versions())

@@ -39,12 +39,12 @@ async def test_its_stored_answer_outlives_its_version_and_then_it_is_gone(rig: R
 
 
 @pytest.mark.parametrize(
-    "field", ["nonce", "created_s", "version", "revision", "max_tokens", "signature", "is_closed"]
+    "field", ["nonce", "created_s", "version", "revision", "max_tokens", "signature", "name_tag", "fleet_tag"]
 )
 async def test_an_id_with_any_part_changed_is_refused(rig: Rig, field):
     id, _ = await answered(rig, chat())
     rig.serve(*rig.models)
-    other = SignedId(new_nonce(), 1, rig.models[1].version, 255, 7, b"1234567", is_closed=True)
+    other = SignedId(new_nonce(), 1, rig.models[1].version, 255, 7, b"1234567", 0, "a" * 6, "b" * 6)
     forged = SignedId.read(id)._replace(**{field: getattr(other, field)})
     assert (await rig.ask(chat(), forged.text))[0] == 409
 

@@ -113,6 +113,10 @@ class RemoteChat:
         if self._failure and self._taken_s is None:
             raise self._failure
 
+    async def until_progress(self) -> None:
+        """Until devices have computed some of it, or it has ended."""
+        await self._run_until(Status.ENDED, or_progress=True)
+
     async def has_started(self) -> bool:
         """Waits until an engine lets it in, or it fails before that."""
         await self._run_until(Status.RUNNING)
@@ -135,8 +139,8 @@ class RemoteChat:
         self._leave(Status.ENDED)
         self._failure = self.on_piece = self.on_change = None  # All lead back to it.
 
-    async def _run_until(self, status: Status) -> None:
-        while self.status < status:
+    async def _run_until(self, status: Status, or_progress: bool = False) -> None:
+        while self.status < status and not (or_progress and self.progressed_s > -math.inf):
             if self.status is Status.UNPLACED and self._should_ask(now_s := time.monotonic()):
                 self._asked_s, self._found = now_s, await self._around.search.find(self._sought)
                 if self.status is not Status.UNPLACED:
@@ -303,6 +307,8 @@ class RemoteChat:
         self._become(status)
 
     def _on_progress(self, now_s: float) -> None:
+        if self.progressed_s == -math.inf:
+            self._become(self.status)
         self.progressed_s = now_s
         self.placement.passed.clear()  # One of those may be its mirror by its next move.
 

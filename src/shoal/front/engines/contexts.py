@@ -12,17 +12,12 @@ from collections.abc import Callable
 import msgspec
 
 from shoal.client import MAX_DEADLINE_S
+from shoal.cluster.contexts import KEY, Seen, decode
 from shoal.front.engines.links import Engines
 from shoal.store.base import Store, StoreAway, upsert
 
-KEY = "contexts"
 LOOK_S, RENEW_S = 1.0, 3600.0
 KEPT_S = MAX_DEADLINE_S + RENEW_S
-
-
-class _Seen(msgspec.Struct):
-    at_s: float
-    contexts: dict[str, int]  # By version.
 
 
 async def remember_forever(store: Store, engines: Engines, now: Callable[[], float]) -> None:
@@ -37,13 +32,13 @@ async def remember_forever(store: Store, engines: Engines, now: Callable[[], flo
 
 
 async def _merge(store: Store, said: dict[str, dict[str, int]], now_s: float) -> dict[str, dict[str, int]]:
-    merged: dict[str, _Seen] = {}
+    merged: dict[str, Seen] = {}
 
     def change(value: bytes) -> bytes:
         nonlocal merged
-        stored = msgspec.msgpack.decode(value, type=dict[str, _Seen]) if value else {}
+        stored = decode(value)
         merged = {name: seen for name, seen in stored.items() if seen.at_s > now_s - KEPT_S}
-        merged |= {name: _Seen(now_s, contexts) for name, contexts in said.items()}
+        merged |= {name: Seen(now_s, contexts) for name, contexts in said.items()}
         return msgspec.msgpack.encode(merged)
 
     await upsert(store, KEY, change)

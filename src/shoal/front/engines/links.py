@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from typing import Protocol
 
+from shoal.cluster.contexts import held_of
 from shoal.front.engines.choice import EngineLoad, rank
 from shoal.model.format import Model
 from shoal.wire.chat_messages import (
@@ -211,10 +212,7 @@ class Engines:
         most = model.manifest.architecture.context
         if self.remembered is None:
             return most
-        known = {
-            name: held.get(model.version, max(held.values(), default=0))
-            for name, held in self.remembered.items()
-        }
+        known = {name: held_of(model.version, held) for name, held in self.remembered.items()}
         known |= {engine.name: engine.contexts.get(model.version, most) for engine in self._engines.values()}
         return min(max(known.values(), default=most), most)
 

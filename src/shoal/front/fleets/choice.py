@@ -168,25 +168,49 @@ def for_device(device: str, own: str, fleets: Sequence[Fleet], may_be_invited: b
     return [each for each in ranked if each.model == ranked[0].model]
 
 
+def former_version(home: Home, fleets: Sequence[Fleet]) -> str:
+    """If a job's fleet has given up its model's name, the last version that had it. That is its model now.
+
+    In a cluster of one open fleet, any name means whichever model serves.
+    """
+    own = next((each for each in fleets if each.name == home.fleet), None)
+    if not own or own.model == home.model or own.is_closed != home.is_closed:
+        return ""
+    version = own.former_names.get(home.model, home.version)
+    return version if version in own.versions and (home.listing.models or len(fleets) > 1) else ""
+
+
 def is_like(home: Home, fleet: Fleet, fleets: Sequence[Fleet]) -> bool:
-    """A fleet that has changed only its model's name still has that model. So have its twins.
+    """A fleet that has given up a name has that model while it has its last version. So have its twins.
 
     One that has only taken that name has not.
     """
     if home.model:
-        unchanged = (each for each in fleets if (each.name, each.serving) == (home.fleet, home.version))
-        name_now = next((each.model for each in unchanged), home.model)
         if fleet.is_closed != home.is_closed:
             return False
-        if fleet.serving == home.version:
-            return fleet.model in (home.model, name_now)
-        return fleet.model == home.model == name_now and not any(
+        if former := former_version(home, fleets):
+            new_names = [each.model for each in fleets if (each.name, each.serving) == (home.fleet, former)]
+            is_twin = fleet.serving == former and fleet.model in (home.model, *new_names)
+            return fleet.name == home.fleet or is_twin
+        is_stranger = any(
             each.fleet == fleet.name and (fleet.serving or "").startswith(each.version)
             for each in home.strangers
         )
+        return fleet.model == home.model and (fleet.serving == home.version or not is_stranger)
     # A job from before there were fleets names no model, and its fleet may have got a name since.
     model = next((each.model for each in fleets if each.name == home.fleet), default_model(fleets))
     return bool(model) and fleet.model == model and (fleet.is_closed or not home.is_closed)
+
+
+def is_trusted_by(home: Home, fleet: Fleet, fleets: Sequence[Fleet]) -> bool:
+    """Of two closed fleets. Each has invited its own devices, so the same weights are not enough."""
+    return fleet.name == home.fleet or fleet.model == home.model or is_like(home, fleet, fleets)
+
+
+def to_finish(home: Home, version: str, fleets: Sequence[Fleet]) -> list[Fleet]:
+    """Those that may go on with a reply from there, which is bound to that version."""
+    able = for_retry(Wish(is_closed=home.is_closed), version, fleets)
+    return [each for each in able if not home.is_closed or is_trusted_by(home, each, fleets)]
 
 
 def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None:
@@ -197,7 +221,7 @@ def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None
     """
     own = next((fleet for fleet in fleets if fleet.name == home.fleet), None)
     if version:
-        able = for_retry(Wish(is_closed=home.is_closed), version, fleets)
+        able = to_finish(home, version, fleets)
         able = _open_first(able) + [each for each in able if each is own]
     else:
         able = [fleet for fleet in fleets if is_like(home, fleet, fleets)]

@@ -8,6 +8,7 @@ from shoal.front.accounts.keys import Account
 from shoal.front.fleets import choice
 from shoal.front.fleets.choice import Home, Listing, Wish
 from shoal.front.ids.records import IdempotencyRecord, patiently
+from shoal.front.ids.signed import SignedId, tag_of
 from shoal.model.format import Model
 from shoal.process.role import Role
 from shoal.store.base import Store
@@ -19,6 +20,10 @@ def _another_model(served: str, wish: Wish) -> errors.ApiError:
     return errors.model_not_found(
         f"A job runs in one fleet, and this one's serves {served}, not {wish.model}."
     )
+
+
+def _no_closed_fleet() -> errors.ApiError:
+    return errors.model_not_found("No closed fleet serves that model, and no other may see the request.")
 
 
 class Fleets:
@@ -64,9 +69,7 @@ class Fleets:
         """By this coordinator's own setting: it has no link with one that differs."""
         if wish.is_closed and not self._role.settings.closed:
             if is_job or not choice.for_new(wish, self.all):
-                raise errors.model_not_found(
-                    "No closed fleet serves that model, and no other may see the request."
-                )
+                raise _no_closed_fleet()
             raise errors.unavailable("its fleet is not closed")
 
     def check_model(self, wish: Wish, model: Model, home: Home | None) -> None:
@@ -81,39 +84,70 @@ class Fleets:
                 if wish.model == home.model:
                     self._wait_for(self._alike(home))
                 raise _another_model(self.name_of(model), wish)
-            if others := [each for each in choice.for_new(wish, self.all) if each.name != self.own]:
+            able = choice.for_new(wish, self.all)
+            if wish.is_closed and not able:
+                raise _no_closed_fleet()
+            if others := [each for each in able if each.name != self.own]:
                 raise errors.Elsewhere(others[0].serving or "", f"This fleet does not serve {wish.model}.")
             raise errors.unavailable(f"its fleet does not serve {wish.model} now")
         if not model.version.startswith(wish.version):
             raise errors.model_not_found(f"That version is not served. Version {model.version} is.")
 
     async def check_retry(
-        self, wish: Wish, id_record: IdempotencyRecord, taken_as: str, model: Model, is_job: bool
+        self, wish: Wish, id_record: IdempotencyRecord, taken_as: str, model: Model, home: Home | None
     ) -> None:
-        """Two models may have one version. A name that is no longer listed may have been a closed model's."""
+        """Two models may have one version. `home` is the closed one where the id must stay, if any."""
         name, is_closed = self.name_of(model), self._role.settings.closed
-        is_own = choice.read_wish(taken_as, False, Listing((name,))).model
-        is_unknown = not (id_record.was_open or is_own or wish.model or is_job)  # Only an id of 0.4.0.
-        closed_ones = choice.for_retry(Wish(is_closed=True), model.version, self.all)
-        if self.began_closed(id_record) or (is_unknown and closed_ones):
-            if is_closed:
+        if home:
+            if is_closed and choice.is_trusted_by(home, self._card, self.all):
                 return
-            wish = Wish(is_closed=True, is_unlisted=True)
-        elif wish.is_unlisted:
+            able = choice.to_finish(home, model.version, await self._latest())
+        elif wish.is_unlisted:  # It may have been a closed model's name.
+            is_own = choice.read_wish(taken_as, False, Listing((name,))).model
             if is_closed or is_own or not taken_as or id_record.was_open:
                 return
-        elif is_job or wish.model in ("", name):
+            able = choice.for_retry(Wish(is_closed=True), model.version, await self._latest())
+        elif wish.model in ("", name):
             return
-        for each in choice.for_retry(wish, model.version, await self._latest()):
-            if each.name != self.own and (each.is_closed if wish.is_unlisted else each.model == wish.model):
-                raise errors.Elsewhere(model.version, f"The id's model is at the fleet {each.name}.")
-        if not id_record.was_open:
+        else:
+            fleets = choice.for_retry(wish, model.version, await self._latest())
+            able = [each for each in fleets if each.model == wish.model]
+        if others := [each.name for each in able if each.name != self.own]:
+            raise errors.Elsewhere(model.version, f"The id's model is at the fleet {others[0]}.")
+        if home or not (id_record.was_open or wish.model in self._card.former_names):
             raise errors.version_gone(model.version)
 
-    def began_closed(self, id_record: IdempotencyRecord) -> bool:
-        """An id of 0.4.0 does not say so, but it may have a name that only closed fleets serve."""
-        named = [each.is_closed for each in self.all if each.model and each.model == id_record.model_name]
-        return id_record.is_closed or (not id_record.was_open and bool(named) and all(named))
+    def closed_home(self, request_id: str, id_record: IdempotencyRecord) -> Home | None:
+        """Where an id must stay, unless an open fleet began it. One of 0.4.0 does not say which did.
+
+        Its name may tell. If not, a closed fleet with its version gives the same answer as an open one.
+        """
+        name, version = id_record.model_name, id_record.version
+        if id_record.closed_fleet:
+            return Home(id_record.closed_fleet, name, is_closed=True, version=version)
+        if id_record.was_open or not version:
+            return None
+        suspects = [each for each in self.all if name in each.names]
+        if not (suspects and all(each.is_closed for each in suspects)):
+            if suspects and not SignedId.read(request_id):  # A signed one has only its retry's name.
+                return None
+            suspects = choice.for_retry(Wish(is_closed=True), version, self.all)
+        first = min(suspects, key=lambda each: (not each.has(version), name not in each.names), default=None)
+        return Home(first.name, first.model, is_closed=True, version=version) if first else None
+
+    def origin_of(self, signed: SignedId, asked: str, model: Model) -> tuple[str, str]:
+        """The name that took a signed id, and its fleet if that was closed. Its retry has `asked` for one."""
+        name = self.name_of(model)
+        if not signed.name_tag:  # It is from 0.4.0, and may have had any name of its version.
+            has_had = any(asked in each.names and each.has(model.version) for each in self.all)
+            return asked if has_had else name, ""
+        if asked and signed.name_tag != tag_of(asked):
+            raise errors.id_reused()
+        fleets = {tag_of(each): each for each in (self.own, *(each.name for each in self.all))}
+        fleet = fleets.get(signed.fleet_tag, signed.fleet_tag)
+        known = filter(None, [asked, name, *(each for card in self.all for each in card.names)])
+        unknown = name if fleet in ("", self.own) else signed.name_tag  # It must not pass for this fleet's.
+        return next((each for each in known if tag_of(each) == signed.name_tag), unknown), fleet
 
     async def check_not_elsewhere(self, version: str) -> None:
         """Before a version that this fleet lacks is called gone."""
@@ -180,6 +214,14 @@ class Fleets:
             return home
         return home._replace(fleet=longest[0].name, version=longest[0].serving or "")
 
+    def has_twin_without(self, home: Home, version: str) -> bool:
+        """Another fleet could run a job from there, but not with that version."""
+        return any(each.name != self.own and not each.has(version) for each in self._alike(home))
+
+    def former_version(self, home: Home) -> str:
+        """That this fleet keeps for a job from there, since it no longer serves under that job's name."""
+        return choice.former_version(home, self.all) if home.fleet == self.own else ""
+
     def keeper(self, home: Home, version: str) -> str:
         """The fleet that runs a job from there, or that it waits for."""
         keeper = choice.keeper_of(home, version, self.all)
@@ -195,9 +237,10 @@ class Fleets:
         return next((each for each in self.all if each.name == self.own), Fleet(self.own))
 
     def _accepted_as(self, model: Model, home: Home) -> str:
-        """The name that this very version had when it accepted a job, if it did."""
+        """A job's name for its model, if this very version accepted it or was the last with that name."""
         is_its_fleet = home.fleet == self.own or choice.is_like(home, self._card, self.all)
-        is_unchanged = (model.version, self._role.settings.closed) == (home.version, home.is_closed)
+        version = choice.former_version(home, self.all) or home.version
+        is_unchanged = (model.version, self._role.settings.closed) == (version, home.is_closed)
         return home.model if is_its_fleet and is_unchanged else ""
 
     def _alike(self, home: Home) -> list[Fleet]:

@@ -8,13 +8,15 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Container
 from functools import partial
 
+from msgspec.structs import replace
+
 from shoal.api.adapters import format_of
 from shoal.front.charges import Meter
 from shoal.front.errors import ApiError, Unreadable
 from shoal.front.jobs import objects
 from shoal.front.jobs.attempts import STOPPED, Progress, outcome_name
 from shoal.front.jobs.files import Files
-from shoal.front.jobs.lines import Entries, Entry, Line, Splitter
+from shoal.front.jobs.lines import Entries, Entry, Line, Splitter, with_versions
 from shoal.front.jobs.pausing import Pause
 from shoal.front.jobs.records import BatchJob, Content, File, QueueEntry
 from shoal.front.jobs.requester import Reply, Requester
@@ -82,6 +84,9 @@ class BatchRuns:
         batch = await persistently(lambda: self.storage.read(BatchJob, job.name))
         if batch is None or batch.ended_s:
             return batch
+        is_unread = batch.input.versions is None and not (batch.version or batch.cancelling_s)
+        if is_unread and isinstance(job, QueueEntry):
+            batch = await self._hold_named_version(job, batch)
         run = _Run(self, batch)
         progress.listeners.add(run.has_news)
         try:
@@ -89,6 +94,22 @@ class BatchRuns:
         finally:
             progress.listeners.remove(run.has_news)
             run.refund_unstored()
+
+    async def _hold_named_version(self, queue_entry: QueueEntry, batch: BatchJob) -> BatchJob:
+        """A file from before 0.4.1 does not list the versions that its lines name."""
+        named: tuple[str, ...] = ()
+        with contextlib.suppress(ApiError):  # Its run meets that too.
+            async for line in _read_lines(self.storage, batch.input, may_wait=False):
+                named = with_versions(named, [line])
+        kept = (
+            each for card in self.runner.fleets.all if card.name == batch.home.fleet for each in card.versions
+        )
+        if not (version := next((each for each in kept if each.startswith(named)), "")):
+            return batch
+        await self.storage.advance(queue_entry := replace(queue_entry, version=version))
+        if batch.name in self.runner.roster.queue_entries:
+            self.runner.change(batch.name, queue_entry)
+        return await self.storage.change(BatchJob, batch.name, partial(replace, version=version)) or batch
 
     async def take_slot(self, batch: BatchJob) -> asyncio.Semaphore:
         """Returns what to release."""

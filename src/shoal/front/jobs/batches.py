@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import math
+import uuid
 from functools import partial
 from typing import Annotated, Literal
 
@@ -26,6 +27,7 @@ from shoal.front.jobs.records import CANCELLED, BatchJob, File, Name, key_of, ke
 from shoal.front.jobs.runner import MAX_JOBS
 from shoal.front.jobs.storage import even_if_cancelled, not_found
 from shoal.front.requests.background import outline_of
+from shoal.front.requests.crossing import Decision
 from shoal.front.requests.exchange import deadline_of, id_of
 from shoal.front.requests.router import Router
 from shoal.text.fields import RequestError
@@ -67,6 +69,7 @@ class Batches:
 
     async def create(self, request: web.Request, account: Account) -> web.StreamResponse:
         order, request_id, deadline_s = await read_json(request, _Order), id_of(request), deadline_of(request)
+        request_id = request_id or self._router.decision_on(request).request_id
         order.output_expires_after = order.output_expires_after or Expiry()
         admission, content = self._runs.requester.admission, msgspec.json.encode(order, order="sorted")
         lasts_s, batch = MAX_DEADLINE_S + order.output_expires_after.seconds, None
@@ -82,11 +85,10 @@ class Batches:
         wish = await self._wish(request, account, order, file)
         if wish.is_unlisted:  # Lines that name no model may count on it for a closed fleet.
             raise model_not_found("The first line names no model that is served: see /v1/models.")
-        if (
-            self._router.may_forward(request)
-            and (far := await self._pass_on(request, order, wish)) is not None
-        ):
-            return far
+        if self._router.may_forward(request):
+            request_id = request_id or uuid.uuid4().hex
+            if (far := await self._pass_on(request, order, wish, request_id)) is not None:
+                return far
         now_s = self._runner.clock.now()
         id = new_id("batch_", now_s)
         if request_id:
@@ -107,7 +109,7 @@ class Batches:
             store_id=self._storage.folder_wait.store_id,
             key_stamp=key_stamp_of(account),
             due=self._runner.clock.uptime_in(runs_s),
-            home=home._replace(keeps_version=home.version.startswith(file.versions)),
+            home=home._replace(keeps_version=home.version.startswith(file.versions or ())),
         )
         with self._runner.withdrawals.on_failure(own):
             batch = await self._runner.accept("batch", own)
@@ -171,16 +173,19 @@ class Batches:
             body = b""
         return await self._router.wish(request, outline_of(body).model, account)
 
-    async def _pass_on(self, request: web.Request, order: _Order, wish: Wish) -> web.StreamResponse | None:
+    async def _pass_on(
+        self, request: web.Request, order: _Order, wish: Wish, request_id: str
+    ) -> web.StreamResponse | None:
         """A batch runs in one fleet, which its first line's `wish` decides. None if that is this one."""
         fleets = self._router.fleets
         able, body = choice.for_new(wish, fleets.all), msgspec.json.encode(order)
         working = [fleet for fleet in able if not fleet.is_stalled]
-        for some in choice.longest(working or able), able:
-            far = await self._router.pass_on(request, some, body, wish)
-            if far is not None or not some or any(fleet.name == fleets.own for fleet in some):
-                return far
-        raise fleets_away(fleet.name for fleet in able)
+        first = choice.longest(working or able)
+        rest = [fleet for fleet in able if fleet not in first]
+        far = await self._router.pass_on(request, first, rest, body=body, new=Decision(wish, request_id))
+        if far is None and able and all(fleet.name != fleets.own for fleet in able):
+            raise fleets_away(fleet.name for fleet in able)
+        return far
 
     async def _hold_file(self, batch: BatchJob, is_new: bool) -> BatchJob:
         """Afterwards, any delete of its file sees the batch. If a delete was first, the batch is refused."""

@@ -237,7 +237,7 @@ class File(Head, frozen=True, kw_only=True):
     lines: int = 0
     last_batch: str = ""  # Each new batch writes its id here, so that no delete overlooks it.
     due: Uptime | None = None  # When it expires, at the machine that took it.
-    versions: tuple[str, ...] = ()  # The beginnings of those that its lines name. Not said before 0.4.1.
+    versions: tuple[str, ...] | None = None  # The beginnings of those that its lines name. Since 0.4.1.
 
     @property
     def ends_s(self) -> float:
@@ -273,7 +273,7 @@ class BatchJob(Job, frozen=True, kw_only=True):
     results: dict[str, Content] = {}  # "output" and "error", unless empty or deleted.
     cancelling_s: float | None = None
     has_expired: bool = False  # Its time ran out while some line had no result.
-    version: str = ""  # That its first line names. It must not retire.
+    version: str = ""  # That its first line names, or any of an older file. It must not retire.
 
     @property
     def size_bytes(self) -> int:

@@ -47,6 +47,9 @@ class _Reporter(Listener):
     def __init__(self, progress: Progress) -> None:
         self._progress = progress
 
+    def take(self) -> None:
+        self._progress.on_taken()
+
     async def open(self, heading: Heading) -> None:
         self._progress.version = heading.version
         self._progress.bound.set()
@@ -266,6 +269,8 @@ class Requester:
     async def _run(self, attempt: Attempt, job: Job, progress: Progress) -> Reply:
         progress.note = attempt.note
         assert attempt.home
+        if not attempt.request.pinned_version:
+            attempt.held_version = self.router.fleets.former_version(attempt.home)
         try:
             async with (
                 contextlib.nullcontext() if attempt.is_under_way else self._while_key_lasts(job, progress)

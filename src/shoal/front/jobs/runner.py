@@ -88,8 +88,11 @@ class Runner:
         return {
             version
             for queue_entry in (*self.roster.queue_entries.values(), *self._lent)
-            if (version := queue_entry.version or queue_entry.home.kept_version)
-            and self._may_run(queue_entry)
+            for version in (
+                queue_entry.version or queue_entry.home.kept_version,
+                self.fleets.former_version(queue_entry.home),
+            )
+            if version and self._may_run(queue_entry)
         }
 
     async def left_s(self, job: Job | QueueEntry) -> float:

@@ -160,6 +160,9 @@ class Listener:
     async def wait(self, heading: Heading) -> None:
         """No engine has answered for a while. The id is not yet bound, so nothing of a reply may be shown."""
 
+    def take(self) -> None:
+        """An engine has its first chat. The id may not be bound yet."""
+
     async def open(self, heading: Heading) -> None:
         """The id is bound."""
 

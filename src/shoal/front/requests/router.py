@@ -145,25 +145,33 @@ class Router:
         raise refusals[0] if refusals else pointer or errors.fleets_away(fleet.name for fleet in able)
 
     async def pass_on(
-        self, request: web.Request, fleets: Iterable[Fleet], body: bytes = b"", wish: Wish | None = None
+        self, request: web.Request, *choices: Iterable[Fleet], body: bytes = b"", new: Decision | None = None
     ) -> web.StreamResponse | None:
-        """For a call about a job. None if this fleet comes first, or none can be reached."""
+        """For a call about a job. None if this fleet comes first, or none can be reached.
+
+        A `new` one has one id in all fleets, so the next may be asked though the last may have stored it.
+        """
         outlets: list[OpenResponse] = []
+        refusals: list[ApiError] = []
 
         async def opener(kind: type[OpenResponse], headers: dict[str, str]) -> OpenResponse:
             outlets.append(await kind.open(request, headers))
             self._passing.update(outlets)
             return outlets[0]
 
-        for way in self._ways(fleets):
+        for way in (way for fleets in choices for way in self._ways(fleets)):
             if way is None:
-                break
+                return None
             try:
-                call = Call(request, body, _deadline_of(request), Decision(wish), CALL_S)
+                call = Call(request, body, _deadline_of(request), new or Decision(), CALL_S)
                 response = await self.crossings.relay(call, way, opener)
             except Unsent:
                 continue
             except ApiError as error:
+                if not outlets and new and error.status == 503:
+                    drop_locals(error)
+                    refusals.append(error)
+                    continue
                 if not outlets:
                     raise
                 outlets[0].fail(error_body(request, error))
@@ -173,6 +181,8 @@ class Router:
             for outlet in outlets:
                 await outlet.close()
             return response
+        if refusals:
+            raise refusals.pop()
         return None
 
     async def metering(self, sender: str, attempt: Attempt, answer: Awaitable[T]) -> T:
