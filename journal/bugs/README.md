@@ -607,6 +607,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A batch went to a fleet that was too short for it](a-batch-went-to-a-fleet-too-short-for-it.md)
 - [A batch was refused while the longest fleet hung](a-hung-fleet-got-a-batch-refused.md)
 - [A closed fleet's front gave 503 for ever](a-closed-front-gave-503-for-ever.md)
+- [A fleet without a front never swept the store](a-fleet-without-a-front-never-swept.md)
 - [An old job lost its model with its fleet's card](an-old-job-lost-its-model-with-its-fleets-card.md)
 - [A misspelled first line sent a batch to open devices](a-misspelled-first-line-opened-a-batch.md)
 - [A closed fleet's reply went on at open devices, under another name](a-closed-reply-went-on-under-another-name.md)

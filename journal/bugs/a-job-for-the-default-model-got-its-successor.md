@@ -31,7 +31,7 @@ An idempotency record says whether its fleet was closed, and so does one bit of 
 
 A job still failed if both had changed, in either order. We had looked for a way to tell that from a successor, and there is none. But a job needs no successor: it can keep the model that it had.
 
-**Fix.** A card lists its fleet's former names, each with the last version that had it, until that retires. A job that waits under such a name holds that version and runs on it, as if it had named it. This also covers a plain replacement by another model, which had failed the job, and jobs of 0.4.0.
+**Fix.** A card lists its fleet's former names, each with the last version that had it, until that retires. A job that waits under such a name holds that version and runs on it, as if it had named it. This also covers a plain replacement by another model, which had failed the job, and jobs of 0.4.0, which a model-run tester failed with only a new name at the upgrade.
 So the first row of the table above was half right. Former names alone would let a successor answer. With their versions they don't.
 
 **Tests.** `test_a_job_gets_the_last_version_that_had_its_name` in `tests/front/fleets/test_renaming.py`, and `tests/steward/test_cards_of_a_leader.py`.

@@ -88,5 +88,6 @@ def in_order(fleets: Iterable[Fleet]) -> list[Fleet]:
 
 
 def does_chores(name: str, fleets: Iterable[Fleet]) -> bool:
-    """The first fleet that is not away folds the credit and sweeps the store, for all."""
-    return next((fleet.name for fleet in fleets if not fleet.is_away), name) == name
+    """The first live fleet folds the credit and sweeps the store, for all. Sweeps need a front."""
+    live = sorted((fleet for fleet in fleets if not fleet.is_away), key=lambda fleet: not fleet.entrances)
+    return not live or live[0].name == name

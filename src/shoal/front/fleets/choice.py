@@ -216,7 +216,7 @@ def to_finish(home: Home, version: str, fleets: Sequence[Fleet]) -> list[Fleet]:
 def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None:
     """The fleet that runs a job, which may be bound to a `version`. None if it must wait for one.
 
-    Its own comes first, and then the one with the longest context, but a stalled one after all others.
+    Its own comes first, and then the one with the longest context, but last those without devices or fronts.
     If none can, its own gives the cause.
     """
     own = next((fleet for fleet in fleets if fleet.name == home.fleet), None)
@@ -227,7 +227,8 @@ def keeper_of(home: Home, version: str, fleets: Sequence[Fleet]) -> Fleet | None
         able = [fleet for fleet in fleets if is_like(home, fleet, fleets)]
 
     def rank(fleet: Fleet) -> tuple[int, ...]:
-        return fleet.is_stalled, fleet is not own, -fleet.context, not own or fleet.serving != own.serving
+        differs = not own or fleet.serving != own.serving
+        return not fleet.entrances, fleet.is_stalled, fleet is not own, -fleet.context, differs
 
     if live := [fleet for fleet in able if not fleet.is_away]:
         return min(live, key=rank)
