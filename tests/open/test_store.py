@@ -9,7 +9,7 @@ import pytest
 from shoal.cluster.endings import effects
 from shoal.front.accounts.keys import Limits
 from shoal.front.ids import records as ids
-from shoal.store import identity
+from shoal.store import identity, keys
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
 from tests.store.endings.test_awaited import cluster, withholds
@@ -110,3 +110,12 @@ async def test_a_lost_revocation_ends_no_key_from_after_a_restore_under_a_slow_c
     key = await accounts(store).rotate("ada", Limits())
     await effects.repeat(tmp_path / "b", store)
     assert await works(store, key)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-repair-failed-a-good-keys-jobs.md"
+)
+def test_a_repaired_account_keeps_its_jobs_if_0_4_0_revoked_it_and_gave_it_a_new_key():
+    repaired = keys.suspended(b'{"account": {"name": "ada"}, "key_hash": "lost"}', "repair")
+    revoked = keys.ended(repaired, 10, by_operator=True)
+    assert keys.REPLACED.encode() in keys.ended(revoked, 11, by_operator=True, has_successor=True)

@@ -10,7 +10,7 @@ import pytest
 
 from shoal.cluster import folders, stores
 from shoal.config.settings import load_settings
-from shoal.front.jobs import unfinishable
+from shoal.front.jobs import pausing, unfinishable
 from shoal.store import backup, formats, identity
 from shoal.store.base import StoreAway, closing, scan_all
 from shoal.store.sound import scan_sound
@@ -79,6 +79,12 @@ def test_only_the_upgrade_lets_this_release_serve_and_it_keeps_every_record(site
     served = site.served()
     assert served.items() >= (site.records | {identity.KEY: served[identity.KEY]}).items()
     assert "has this release's format" in site.upgrade().output
+
+
+@pytest.mark.parametrize("site", ["sqlite"], indirect=True)
+def test_going_back_brings_back_no_pause_of_jobs(site):
+    site.put({pausing.KEY: b"0.4.0"})
+    assert backed_up(site.upgrade().output) == site.records
 
 
 @pytest.mark.cluster

@@ -52,11 +52,16 @@ def ended(
     if closed_only and not (is_chosen_later or account.get("closed_only")):
         fields["account"] = account | {"closed_only": True}
         value = msgspec.json.encode(fields)
-    if revoked_below > msgspec.convert(fields.get("revoked_below", 0), int):
+    if revoked_below > (known_below := msgspec.convert(fields.get("revoked_below", 0), int)):
         fields["revoked_below"] = revoked_below
         value = msgspec.json.encode(fields)
     if by_operator and (is_older or is_volunteers):
-        key = REPLACED if has_successor and (fields.get(_VALID) or fields.get(_SUSPENDED)) else None
+        has_key = bool(fields.get(_VALID) or fields.get(_SUSPENDED))
+        if has_successor:  # If it knows of every revocation so far, it came after them.
+            goes_on = has_key or revoked_below >= max(known_below, 1)
+        else:
+            goes_on = has_key and stamp < known_below
+        key = REPLACED if goes_on else None
         return msgspec.json.encode(fields | {_VALID: key, _SUSPENDED: None, "credit": None})
     if is_older and is_volunteers:
         names = [name for name in (_VALID, _SUSPENDED) if fields.get(name) not in (None, ENDED)]

@@ -27,7 +27,7 @@ from shoal.config.settings import Settings
 from shoal.deploy.replacing import is_in_use
 from shoal.errors import BadInput
 from shoal.front.errors import ApiError
-from shoal.front.jobs import unfinishable
+from shoal.front.jobs import pausing, unfinishable
 from shoal.ledger import records
 from shoal.process.supervisor import own_folder
 from shoal.store import backup, drafts, formats, identity
@@ -227,15 +227,14 @@ class Upgrade:
     async def _back_up(self, store: Store) -> Path:
         """A file from an earlier run may be older than the store, so it never counts."""
 
-        async def refuse_migrated(store: Store, _: backup.Copied) -> None:
+        async def reconcile(store: Store, copied: backup.Copied) -> None:
             if await self._is_past_backup(store):
                 raise BadInput("another run of `shoal store upgrade` has gone on meanwhile")
+            copied.drop(pausing.KEY)  # It would hold again under the old release.
 
         file = free_name(self._backup_path)
         spare = spare_bytes(self.settings, file.parent)
-        count = await backup.back_up(
-            store, file, records.PREFIX, records.HEAD, spare, reconcile=refuse_migrated
-        )
+        count = await backup.back_up(store, file, records.PREFIX, records.HEAD, spare, reconcile=reconcile)
         self.say(f"Wrote {count} records to {file}.")
         return file
 

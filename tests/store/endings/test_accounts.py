@@ -1,14 +1,17 @@
 """What an ending does to an account, when the command fails or the store goes back."""
 
 import asyncio
+import itertools
 from unittest.mock import AsyncMock
 
 import pytest
 
 from shoal.cluster import bans
 from shoal.cluster.endings import effects
+from shoal.cluster.endings.folder import Folder
 from shoal.cluster.endings.writer import Endings
 from shoal.front.accounts.keys import Account, Accounts, Limits
+from shoal.front.errors import ApiError
 from shoal.store import identity, keys
 from shoal.store.base import StoreAway
 from tests.store.endings.test_copies import no_flushes, works  # noqa: F401
@@ -96,3 +99,24 @@ async def test_many_accounts_are_suspended_and_reinstated_in_few_rounds_of_the_s
     assert len(await keys.suspended_accounts(store)) == len(made)
     await keys.reinstate_all(store.client(in_rounds), "forced")
     assert rounds < 100 and all([await works(store, key) for key in made])
+
+
+@pytest.mark.parametrize("acts", ["rk", "krk", "rrk", "rkk", "rkrk", "kr", "rkr", "rkrr"])
+async def test_in_any_order_the_log_ends_the_jobs_of_revoked_keys_and_no_others(tmp_path, store, acts):
+    """After a repair, whose record is from before them all. The acts are revocations and new keys."""
+    own, stamps, revoked = accounts(store, tmp_path / "b"), [], 0
+    stamps.append((await own.authenticate(await own.create(Account("ada")))).since)
+    before = store.records["account/ada"]
+    for act in acts:
+        if act == "r":
+            await own.revoke("ada")
+            revoked = len(stamps)
+        else:
+            stamps.append((await own.authenticate(await own.rotate("ada", Limits()))).since)
+    for entries in itertools.permutations(set(Folder(tmp_path / "b").read())):
+        store.records["account/ada"] = before
+        for entry in entries:
+            await effects._repeat_one(store, entry)
+        found = [accounts(store).named("ada", stamp) for stamp in stamps]
+        failed = [isinstance(each, ApiError) for each in await asyncio.gather(*found, return_exceptions=True)]
+        assert failed == [number < revoked for number in range(len(stamps))]
