@@ -560,6 +560,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A repair found no damage in a store that its coordinator refused](a-repair-passed-a-refused-store.md)
 - [A repair failed the jobs of an account that had once been revoked](a-repair-failed-a-good-keys-jobs.md)
 - [Going back to 0.4.0 left all jobs paused](going-back-kept-jobs-paused.md)
+- [A restore brings back a forgotten fleet (open)](a-restore-revives-a-forgotten-fleet.md)
 - [A repair revived a volunteer's key that damage had hidden](damage-hid-a-key-from-its-end.md)
 - [A delete by a damaged index did nothing, or took another record](a-delete-trusted-the-index.md)
 - [A repair brought back use and jobs that a restore had forgotten](a-repair-undid-a-restore.md)

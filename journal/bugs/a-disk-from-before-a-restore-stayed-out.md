@@ -28,3 +28,4 @@ A member now skips entries that keep the value, and searches its whole log. That
 **Still open.** A store from before 0.2.1 has no mark, and a restore can't name a store that neither its backup nor its folder knew. A store that runs unserved for 2 GiB of log loses its mark from there, and a member that still runs misses a mark that takes over 3 s to find, until it restarts. Such a disk waits for the operator (`tests/open/test_store.py`).
 
 **An independent reading (model-run)** agrees that such a disk must wait. Without a mark that names it, the gate can't tell it from the only live disk beside two of another store. That does not cover a mark that has left the log, since the disk still has it.
+A note of the mark beside the data would mend that. It was not built: it is one more copy, and one that lagged could make the only live disk give way.

@@ -26,5 +26,12 @@
 **The head** was left out at first. But once an interrupted fold has extended the runs, only the head knows what the shards have yet to get.
 
 **Cost.** A commit is two writes in turn, in place of one, and batches and runs take twice the room. Reading balances is unchanged.
+`benchmarks.cluster.ledger` ran once each way on SQLite and crowded cores, with 100 writers, but only 3 commits a round of 1,000 calls. These are its last two rounds. It was not measured on MongoDB, or at full size.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU of a commit | 2.79 and 2.85 ms | 4.36 and 4.54 ms |
+| CPU of a fold | 1.35 and 1.37 s | 1.37 and 1.53 s |
+| Time of a fold | 8.3 and 9.1 s | 12.6 and 12.0 s |
 
 **Tests.** `test_no_one_damaged_record_loses_confirmed_credit_at_any_step_of_a_fold` and the four after it, in `tests/repair/test_credit.py`. `test_any_one_record_costs_only_what_the_report_owns_up_to` now demands all credit after the loss of any one record.

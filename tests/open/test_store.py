@@ -3,18 +3,27 @@
 import contextlib
 import secrets
 import shutil
+from functools import partial
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from shoal.cluster.endings import effects
+from shoal.cluster.fleets import CARDS_PREFIX, Card, Fleet, read_fleets
+from shoal.cluster.state import all_published_since, without_hosts
 from shoal.front.accounts.keys import Limits
 from shoal.front.ids import records as ids
-from shoal.store import identity, keys
+from shoal.steward.planner import FIRST_STATE
+from shoal.store import backup, identity, keys
+from shoal.store.base import closing
 from shoal.store.replicas import gate
 from shoal.store.replicas.replica_set import OwnMember
+from shoal.store.sqlite import SqliteStore
 from tests.store.endings.test_awaited import cluster, withholds
 from tests.store.endings.test_copies import works
 from tests.store.endings.test_orders_of_acts import restored_under_a_slow_clock
+from tests.store.fakes import MemoryStore
 from tests.store.members import TIMEOUT_S, founded, until
 from tests.store.test_gate import ALL, log, running, stopped
 from tests.store.test_identity import Coordinator
@@ -119,3 +128,15 @@ def test_a_repaired_account_keeps_its_jobs_if_0_4_0_revoked_it_and_gave_it_a_new
     repaired = keys.suspended(b'{"account": {"name": "ada"}, "key_hash": "lost"}', "repair")
     revoked = keys.ended(repaired, 10, by_operator=True)
     assert keys.REPLACED.encode() in keys.ended(revoked, 11, by_operator=True, has_successor=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-restore-revives-a-forgotten-fleet.md"
+)
+async def test_a_fleet_that_was_forgotten_after_the_backup_stays_so(tmp_path):
+    async with closing(SqliteStore(file := tmp_path / "backup")) as earlier:
+        await earlier.put_if_absent(CARDS_PREFIX + "main", msgspec.msgpack.encode(Card(Fleet("main"))))
+    saved = replace(FIRST_STATE, fleet="b", wanted="v2", fleets=(Fleet("b", wanted="v2"),))
+    since = partial(all_published_since, partial(backup.read, file), saved)
+    await backup.restore(store := MemoryStore(), file, None, without_hosts, since)
+    assert "main" not in [each.name for each in await read_fleets(store)]
