@@ -4,8 +4,8 @@
 
 **How it showed.** The fleets were `eu` and `us`, and the store's small third member was left in `main`. No sweep ever ran. By reading, no answer, job or file would have been deleted, and uploads would have ended in 413.
 
-**Cause.** The first fleet that is not away does the chores. A steward keeps its fleet live, but only fronts sweep. A job's keeper was chosen in the same way, though there a lack of devices mostly hid it.
+**Cause.** The first fleet that is not away does the chores. A steward keeps its fleet live, but only fronts sweep. A job's keeper was chosen in the same way. The tester left a fleet only a dispatcher's coordinator, and its jobs expired beside an idle twin.
 
-**Fix.** For both, a fleet whose card lists no front comes last.
+**Fix.** For both, a fleet whose card lists no front comes last. A fleet also counts as stalled after 15 s without a live front or engine.
 
-**Test.** `tests/front/fleets/test_no_front.py`.
+**Test.** `tests/front/fleets/test_no_front.py`, and the last of `tests/steward/test_cards_of_a_leader.py`.

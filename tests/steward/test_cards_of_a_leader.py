@@ -55,3 +55,13 @@ def test_it_keeps_a_former_name_until_the_last_version_with_that_has_retired(lea
         card = card_of(leader, "a1", "a2", "b1", last=card)
         assert card.former_names == {"toy-a": "a2"}
     assert not card_of(leader, "b1", last=card).former_names
+
+
+@pytest.mark.parametrize("live", [["front"], ["engine"], ["front", "engine"]])
+def test_a_fleet_lacks_something_unless_a_front_and_an_engine_are_live(leader, live):
+    members = {
+        "front": SimpleNamespace(entrance="url", engines=[]),
+        "engine": SimpleNamespace(entrance=None, engines=["one"]),
+    }
+    state = replace(FIRST_STATE, map=replace(FIRST_STATE.map, serving="a1"), members=list(members))
+    assert bool(leader._lacking(state, SimpleNamespace(members=members, live=live))) == (len(live) < 2)

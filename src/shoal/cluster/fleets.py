@@ -40,7 +40,7 @@ class Fleet(msgspec.Struct, frozen=True, omit_defaults=True):
     addresses: dict[str, Address] = {}
     entrances: tuple[Entrance, ...] = ()
     is_away: bool = False  # Its card has stood still. The leader that reads it adds this.
-    is_stalled: bool = False  # For a while, no device has held some slice of its serving version.
+    is_stalled: bool = False  # For a while, it has had no front, no engine, or no device for some slice.
 
     @property
     def names(self) -> list[str]:

@@ -159,6 +159,12 @@ class Leader:
         spreads_ms = [each.spread_ms for name, each in roster.members.items() if name in roster.live]
         return Figures(status["devices"], status["uncovered_slices"], max(spreads_ms, default=0.0))
 
+    def _lacking(self, planned: State, roster: Membership) -> list[str] | None:
+        """What keeps this fleet from running a job. A dead coordinator may still be in the map."""
+        live = [roster.members[name] for name in planned.members if name in roster.live]
+        can_run = any(each.entrance for each in live) and any(each.engines for each in live)
+        return self.uncovered() if can_run or not planned.map.serving else ["a front or an engine"]
+
     def _card_for(self, planned: State, roster: Membership) -> Fleet:
         settings, serving = self._role.settings, planned.map.serving
         members = [roster.members[name] for name in planned.members]
@@ -220,7 +226,8 @@ class Leader:
             )
         planned = self._planner.step(state, beats, wanted, elapsed_s, is_staged)
         roster = self._planner.roster
-        own = replace(self._card_for(planned, roster), is_stalled=cards.is_stalled(self.uncovered, elapsed_s))
+        is_stalled = cards.is_stalled(partial(self._lacking, planned, roster), elapsed_s)
+        own = replace(self._card_for(planned, roster), is_stalled=is_stalled)
         if not await cards.write(own, partial(self._figures, roster)):
             return
         planned = replace(planned, fleets=tuple(card.fleet for card in cards.all))

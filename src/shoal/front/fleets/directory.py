@@ -249,7 +249,7 @@ class Fleets:
     def _wait_for(self, fleets: Iterable[Fleet]) -> None:
         awaited = list(fleets)
         if stalled := [each.name for each in awaited if each.is_stalled and not each.is_away]:
-            raise errors.unavailable(f"the fleet {' or '.join(stalled)} lacks devices")
+            raise errors.unavailable(f"the fleet {' or '.join(stalled)} lacks devices or coordinators")
         if awaited:
             raise errors.fleets_away(each.name for each in awaited)
 
