@@ -260,11 +260,14 @@ MEANINGS = [
         {"messages": [{"role": "tool", "content": "Error: a"}]},
         {"messages": [{"role": "tool", "content": "a"}]},
     ),
-    (
-        "response",
-        {"input": [OUTPUT | {"status": "failed"}]},
-        {"input": [OUTPUT | {"output": "Error: a"}]},
-        {"input": [OUTPUT]},
+    *(
+        (
+            "response",
+            {"input": [OUTPUT | {"status": status}]},
+            {"input": [OUTPUT | {"output": "Error: a"}]},
+            {"input": [OUTPUT]},
+        )
+        for status in ("failed", "cancelled")
     ),
 ]
 

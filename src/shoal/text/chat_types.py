@@ -24,7 +24,7 @@ _NOTES_OF_PARTS = {
     "signature",
 }
 _FAILED = "Error: "  # No chat template has a place for a result's failure.
-FAILURES = ("failed", "error")  # As a result's `status`.
+FAILURES = ("failed", "error", "cancelled", "canceled")  # As a result's `status`.
 _THOUGHT_NAMES = ("reasoning_content", "reasoning", "reasoning_text", "thinking")
 _THOUGHT_COPIES = ("reasoning_details", "thinking_blocks")  # Gateways send these beside the thought's text.
 
