@@ -14,3 +14,5 @@ A chat's or a response's result with the `status` `failed` or `error` had been t
 **Other ways, and wrong guesses.** The walk's first list called all of `prompt_cache_options` harmless, as the code did. Another model-run tester then showed that its `prewarm` got a whole reply and paid for it. That gets 400 now, and the walk goes into that object. So a list of harmless fields should name leaves.
 
 **Tests.** `test_sdk_fields.py` walks the request types of both pinned SDKs at every depth, gives each field a value, and demands another meaning, a refusal that names it, or a place in its list of harmless fields.
+
+A later model-run tester read that a result whose `status` is `cancelled` still looked like a success. It now gets `Error: ` too, in both spellings. `incomplete` does not, since such a result has a part of a real answer.

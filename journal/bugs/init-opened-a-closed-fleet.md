@@ -11,3 +11,5 @@
 **Test.** The one with `must_share` in `tests/deploy/test_site.py`.
 
 **Cost and what is left.** It reads the site's folder, so a setting that was changed only on the hosts is not inherited.
+
+A later model-run tester read the reverse: `--set closed=true` without a fleet's name put a closed host into the open `main`, which it could then close by taking the lead. That is refused too, as `test_a_closed_host_joins_no_open_fleet` shows.

@@ -174,3 +174,11 @@ def test_a_new_host_takes_what_its_fleet_and_its_cluster_must_share(tmp_path):
     for overrides, said in ({}, "which fleet"), ({"fleet": "members", "closed": False}, "is closed"):
         with pytest.raises(BadInput, match=said):
             add_coordinators(tmp_path, ["e.example"], overrides)
+
+
+@pytest.mark.parametrize("fleet", [{}, {"fleet": "main"}])
+def test_a_closed_host_joins_no_open_fleet(tmp_path, fleet):
+    add_coordinators(tmp_path, ["a.example"], {})
+    with pytest.raises(BadInput, match="main is open"):
+        add_coordinators(tmp_path, ["b.example"], fleet | {"closed": True})
+    assert len(list(tmp_path.glob("*/shoal.toml"))) == 1

@@ -98,6 +98,8 @@ def _inherited(homes: dict[Path, Settings], overrides: dict[str, Any]) -> dict[s
                 f"the fleet {fleet} is closed, as {closed[0] / 'shoal.toml'} says: change that first"
             )
         values["closed"] = True
+    elif own and overrides.get("closed"):
+        raise BadInput(f"the fleet {fleet} is open: give the closed one a name, with `--set fleet=NAME`")
     return values
 
 
