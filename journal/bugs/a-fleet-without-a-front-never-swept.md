@@ -9,3 +9,5 @@
 **Fix.** For both, a fleet whose card lists no front comes last. A fleet also counts as stalled after 15 s without a live front or engine.
 
 **Test.** `tests/front/fleets/test_no_front.py`, and the last of `tests/steward/test_cards_of_a_leader.py`.
+
+**Runs.** The tester's script for sweeps passes. The one for jobs failed with the first change alone. With both it failed once and passed once, after 75 s of a deadline of 100, at a load of about 100 on eight cores. A leader counts at most 1 s for each round, so slow rounds are the likely cause. The failed runs' logs were not kept, so that is not shown.
