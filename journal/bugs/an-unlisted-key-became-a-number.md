@@ -22,3 +22,14 @@ That alone left 16 of the 20 strict random unions refused, since the grammar kep
 **Two leads were mended with it.** `typing.Optional[str]` and `Union[str, None]` were read as any type. And a hash such as `12e4567` was read as a number where its key takes strings too, which gave 422 since no grammar takes such an exponent.
 
 **Tests.** In `tests/model/test_settling.py`: four cases, and 40 random unions, of which 24 failed before. The leads are in `test_every_tag.py`.
+
+## What the fix broke
+
+Another model-run tester found these within half an hour. All are mended, each with a test in `test_settling.py`.
+
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| A null beside a pattern's key became `"null"` | A wrong choice's reading, all strings, was tried before the right one's second try | Readings that miss by least get their second tries first |
+| 80 keys of a pattern came as numbers. That was older | One key was retried at a time, which spent the reply's budget | All keys that a choice fails at are retried together |
+| A strict union of 30 maps got 400 | Each map named every other choice's keys | A tool's maps name 500 keys at most. Beyond that, a map refuses other choices' keys with 422, as under 0.4.0 |
+| A union of 80 maps was too intricate | Each key was worked out for each map | A map's types are worked out once |

@@ -45,7 +45,7 @@ class Model:
 
     def __init__(self, toy, name, tools=None, ending="", **more):  # noqa: F811
         self.dialect, signs = DIALECTS[name]
-        body = {"tools": tools or [tool("save", SAVE), tool("clock")], "max_tokens": 900} | more
+        body = {"tools": tools or [tool("save", SAVE), tool("clock")], "max_tokens": 9000} | more
         template = f"{{% raw %}}{signs}{{% endraw %}}{{{{ tools | tojson }}}}{TURNS}{ending}"
         wide = replace(toy.manifest.architecture, context=100_000)
         self.vocabulary, _, self.resolved = prepare(toy, template, body, stop_tokens=[0], architecture=wide)

@@ -88,6 +88,20 @@ CASES = {
         choice("a") | {"patternProperties": {"^s_": TEXT, "^n_": INTEGER}},
         {"s_zip": "90210", "n_zip": 90210, "s_on": "true"},
     ),
+    "many keys of a pattern": (
+        choice("a") | {"patternProperties": {"^s": TEXT, "^n": INTEGER}},
+        {f"s{at}": "8" for at in range(80)} | {"n": 8},
+    ),
+    "a null beside a pattern": (
+        {
+            "anyOf": [
+                choice("a", note={"type": ["string", "null"]})
+                | {"patternProperties": {"^s": TEXT, "^n_": INTEGER}},
+                choice("b"),
+            ]
+        },
+        {"note": None, "s_zip": "90210", "n_zip": 1},
+    ),
     "a pattern among any keys": (
         choice("a", s_own={}) | {"patternProperties": {"^s_": TEXT}, "additionalProperties": True},
         {"s_own": "1", "s_zip": "90210", "n": 7},
@@ -155,6 +169,17 @@ def test_a_value_that_waits_is_forgiven_the_same_slips_as_any_other(toy, name, s
             assert model.reply(written)[2] == [("f", {"op": op, "v": wanted})]
     calls = [("f", {"op": "b", "v": "[,]"})]
     assert model.reply(model.calls(calls)) == (None if strict else ("", "", calls))
+
+
+@pytest.mark.parametrize(
+    ("count", "others", "strict"), [(40, True, True), (40, TEXT, True), (80, TEXT, False)]
+)
+def test_a_union_of_many_maps_is_taken(toy, count, others, strict):  # noqa: F811
+    keys = [{f"k{at}_{each}": INTEGER if each else TEXT for each in range(5)} for at in range(count)]
+    choices = [choice(str(at), **own) | {"additionalProperties": others} for at, own in enumerate(keys)]
+    model = Model(toy, "keyed", [tool("f", {"anyOf": choices}, strict)])
+    calls = [("f", {"op": "1", "k1_0": "7", "k1_1": 7, "k1_2": 7, "k1_3": 7, "k1_4": 7})]
+    assert model.reply(model.calls(calls))[2] == calls
 
 
 ODD = [{}, {"note": 1}, {"not": {}}, {"minimum": "1"}, {"$ref": "#/none"}, {"format": "?", "pattern": "["}]

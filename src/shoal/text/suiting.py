@@ -30,18 +30,23 @@ class Suiting(Validity):
         self._cases: list[Case] = []
         self._open_keys = open_keys  # Those that the readings differ in.
 
-    def missed_keys(self, arguments: str) -> list[str] | None:
-        """The first at which each choice fails. None if one takes them all."""
+    def missed_keys(self, arguments: str) -> list[list[str]] | None:
+        """For each choice that first fails at an open key, all that it fails at. None if one takes them."""
         self._rules.spend(len(arguments) // _CHARACTERS_A_STEP)
-        value, keys = self._decode(arguments), list[str]()
+        value, near = self._decode(arguments), list[Case]()
         self._cases = self._cases or self.cases([self.root])
         self._rules.spend(len(value) // _KEYS_A_STEP)
         for case in self._cases:
             self._rules.spend(1 + len(case))
             if not (miss := self._miss_of_case(value, case, [], True)):
                 return None
-            keys += map(str, miss.path[:1])
-        return list(dict.fromkeys(keys))
+            if miss.path and miss.path[0] in self._open_keys:
+                near.append(case)
+        return [[key for key, member in value if self._misses(case, key, member)] for case in near]
+
+    def _misses(self, case: Case, key: str, member: Any) -> bool:
+        schemas = [schema for part in case for schema in self._within(part, key)]
+        return key in self._open_keys and self._miss(member, schemas, [key], True) is not None
 
     def _miss(self, value: Any, schemas: Sequence[Schema], path: Path, is_choice: bool) -> Miss | None:
         if len(path) > _DEEPEST:

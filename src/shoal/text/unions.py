@@ -5,6 +5,7 @@ So is one whose key takes only some numbers, and strings of a pattern, a length 
 and one whose type comes from a pattern that its key matches.
 """
 
+import itertools
 import json
 import re
 from collections import deque
@@ -55,7 +56,9 @@ def settled(arguments: str, choices: list[Choice], tags: Tags, schema: str, rule
             if not schema:
                 raise TooIntricate
             suiting = Suiting(schema, rules, open_keys)
-            best = _first_valid([each for each, _ in readings], members, suiting) or best
+            equals = itertools.groupby(readings, lambda each: _misses(*each))
+            valid = (_first_valid([each for each, _ in group], members, suiting) for _, group in equals)
+            best = next(filter(None, valid), best)
         except (TooIntricate, RecursionError):
             outside = (key for key in open_keys if _is_outside(best[key], choice, key))
             best = best | {key: members[key] for key in outside if "string" in _kinds(choice, key)}
@@ -71,9 +74,9 @@ def _first_valid(
         if (values := tuple((reading := untried.popleft()).values())) in tried:
             continue
         tried.add(values)
-        if (keys := suiting.missed_keys(_joined(reading))) is None:
+        if (missed := suiting.missed_keys(_joined(reading))) is None:
             return reading
-        untried += [reading | {key: strings[key]} for key in keys]
+        untried += [reading | {key: strings[key] for key in keys} for keys in sorted(missed, key=len)]
     return None
 
 

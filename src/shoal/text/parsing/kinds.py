@@ -1,6 +1,5 @@
 """The types of a tool's keys, for arguments between tags. Both the grammar and the reader go by these."""
 
-import itertools
 import json
 import re
 from collections.abc import Sequence
@@ -66,12 +65,13 @@ class _Keys(Document):
             raise TooIntricate
         found: Kinds = {}
         open_keys = []
+        unlisted = [self._kinds(case, OTHER_KEYS) for case in cases]
         maps = [any(map(_gives_other_keys_types, case)) for case in cases]
         for key in keys:
             self._rules.spend(len(cases) // _KEYS_A_STEP)
-            typing = (is_map or key in own for is_map, own in zip(maps, listed, strict=True))
-            listing = cases if key == OTHER_KEYS else list(itertools.compress(cases, typing))
-            allowed = [self._kinds(case, key) for case in listing]
+            typing = [at for at, own in enumerate(listed) if key in own or maps[at] or key == OTHER_KEYS]
+            listing = [cases[at] for at in typing]
+            allowed = [self._kinds(cases[at], key) if key in listed[at] else unlisted[at] for at in typing]
             met = {kind for each in allowed for kind in each}
             differs = any("string" in each and met != set(each) for each in allowed)
             if may_wait and (

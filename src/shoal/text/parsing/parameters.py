@@ -12,6 +12,8 @@ from shoal.text.schema.rules import Rules, Unsupported, exactly
 from shoal.text.schema.schemas import Case, Document, Keywords, Schema, constants, kind_of, kinds
 from shoal.text.schema.strings import Strings
 
+_MOST_KEYS_IN_MAPS = 500  # That all of a tool's maps name. They grow with the square of its choices.
+
 
 class Parameters(Values):
     """Of one tool. Its keys and its strings are raw, and `inner` makes the rules for all that is JSON."""
@@ -28,7 +30,7 @@ class Parameters(Values):
         read_as: Kinds,
     ) -> None:
         super().__init__(document, rules, Strings(rules, is_raw=True), order, inner.is_loose)
-        self._inner, self._read_as = inner, read_as
+        self._inner, self._read_as, self._spare_keys = inner, read_as, _MOST_KEYS_IN_MAPS
         self._tags, self._end, self._break = tags, exactly(tags.end), r'"\n"?' * tags.is_pythons
 
     def _gap(self, read_as: Sequence[str]) -> str:
@@ -37,10 +39,14 @@ class Parameters(Values):
 
     def _named_keys(self, case: Case) -> list[str]:
         """A map may hold a key that another choice lists, which is then read by that key's types."""
-        is_map = any(
+        own = super()._named_keys(case)
+        if not any(
             each.patternProperties or each.additionalProperties not in (UNSET, False) for each in case
-        )
-        return super()._named_keys(case) + [key for key in self._read_as if is_map and key != OTHER_KEYS]
+        ):
+            return own
+        others = [key for key in self._read_as if key != OTHER_KEYS]
+        self._spare_keys -= len(others)
+        return own + others if self._spare_keys >= 0 else own
 
     def _member(self, key: str, name: str | None, value: str) -> str:
         tags = self._tags
