@@ -9,3 +9,5 @@
 **Cost.** `Card **34, PIN 12**.` is now bold, since nothing tells it from `**24 apples**`. It has left the test of plain texts, which has more arithmetic in its place. Bold that begins inside a word stays plain, like `a**b**c`.
 
 **Test.** `test_ordinary_bold_text_is_bold`.
+
+**What the fix broke.** A model-run tester found that `**The answer is 2**n**`, `(int**)malloc` and powers of Cyrillic letters lost their `**`. Now a pair never closes before a number, and between two operands only after one word, as in `**un**fair`. So `**Total cost**(net)` keeps its asterisks, which loses nothing.

@@ -335,6 +335,10 @@ PLAIN_TEXTS = [
     "|-5|\n---\n5",
     "2**3**4, a**b + c**d, π**2 * 10**-3, 2 ** 3 ** 4, f(**a, **b) and **/x/**",
     "Card **34, PIN 2**5",
+    "Pass **kwargs on, and return x**n",
+    "int **p = (int**)malloc(n);",
+    "ж**2 + я**2, 长**2 + 宽**2",
+    "SSN ***-**-1234",
     "Title\n~~~~~\ntext",
     "# of items: 3\n\n***",
 ]
@@ -365,6 +369,13 @@ async def test_ordinary_bold_text_is_bold(fronts, page):
     await ends_with(page, "digest")
     bold = "24 apples|very good|Bob|yes|no|said|1.5 kg|/usr/bin|.env|un|well|Note:|重点|so 2**3 is 8|x|both"
     assert await page.locator(".answer strong").all_inner_texts() == bold.split("|")
+
+
+async def test_a_power_within_bold_text_stays(fronts, page):
+    bold = ["The answer is 2**n", "So it takes O(n**k) steps", "Total: 2**(n-1) moves"]
+    await fronts.say(page, "hello", reply(text(", ".join(f"**{each}**" for each in bold))))
+    await ends_with(page, "digest")
+    assert await page.locator(".answer strong").all_inner_texts() == bold
 
 
 async def test_code_outside_a_fence_keeps_its_indentation(fronts, page):

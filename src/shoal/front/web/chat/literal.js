@@ -6,13 +6,16 @@ const LOSSY_RULES = ["escape", "newline", "entity", "strikethrough", "autolink",
 const OPERAND_END = /[\w)\]\p{sc=Greek}]$/u;
 const OPERAND_START = /^([\w(\p{sc=Greek}]|[.-]\d|-[a-z]\b)/u;
 const EXPONENT = /^([.-]?\d|\(-?\d)/;
+const LONGEST_WORD = 40;
 
 /** What `**` may do, between these texts. The library pairs it, unless it reads as arithmetic or code. */
 function mayBeBold(before, after) {
   const isOperator = OPERAND_END.test(before) && OPERAND_START.test(after);
+  const endsWord = /\*\*\p{L}{2,}$/u.test(before); // As in **un**fair.
+  const isCast = /\w$/.test(before) && /^\)\w/.test(after);
   const isArgument = /\w\($/.test(before) || (/, $/.test(before) && /^\w+\)/.test(after));
   const isGlob = after.startsWith("/") && !/^[^*]*[^*/]\*\*/.test(after);
-  return { opens: !isOperator && !isArgument && !isGlob, closes: !(isOperator && EXPONENT.test(after)) };
+  return { opens: !isOperator && !isArgument && !isGlob, closes: !EXPONENT.test(after) && !isCast && (!isOperator || endsWord) };
 }
 
 /** One asterisk, an underscore or a long run is taken as text. */
@@ -21,7 +24,7 @@ const withPlainMarks = (State) =>
     scanDelims(pos, ...rest) {
       const { can_open, can_close, length } = super.scanDelims(pos, ...rest);
       const isPair = this.src[pos] === "*" && [2, 3].includes(length);
-      const { opens, closes } = isPair ? mayBeBold(this.src.slice(Math.max(pos - 2, 0), pos), this.src.slice(pos + length)) : {};
+      const { opens, closes } = isPair ? mayBeBold(this.src.slice(Math.max(pos - LONGEST_WORD, 0), pos), this.src.slice(pos + length)) : {};
       return { can_open: Boolean(can_open && opens), can_close: Boolean(can_close && closes), length };
     }
   };
