@@ -381,6 +381,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 ## Workers and the join page
 
+- [A worker's kept key let one cluster into another](a-kept-key-opened-another-cluster.md)
 - [Calls to other machines had no limit, or ignored the proxy](calls-to-other-machines.md)
 - [A cut-off coordinator's dispatcher kept workers idle](a-cut-off-dispatcher-kept-workers-idle.md)
 - [A device's private key was lost](lost-private-keys.md)
@@ -429,6 +430,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 ## Credit and receipts
 
+- [A batch of credit shares its page with its twin](a-twin-shares-its-page.md)
 - [A declined call could be paid once, and now always is](declined-call-paid.md)
 - [A device showed more credit than the ledger had](more-credit-than-the-ledger.md)
 - [A worker lost the receipts of unsettled work](lost-receipts.md)
@@ -582,6 +584,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 ## Fleets
 
+- [A reboot retired a version that jobs waited for](a-reboot-retired-a-held-version.md)
+- [A new name like the old one gave a retry 409](a-like-name-gave-a-retry-409.md)
 - [A forwarded stream ended twice](a-forwarded-stream-ended-twice.md)
 - [A forgotten fleet returned without its model](a-forgotten-fleet-returned-without-its-model.md)
 - [A listed name got another model](a-listed-name-got-another-model.md)

@@ -11,3 +11,5 @@
 **Cost and what is left.** A worker whose identity is deleted rests too. Its count of traffic and its unsettled receipts may still be written under the mount point, and so may a slice that a claim needs.
 
 **Test.** `test_a_worker_rests_while_its_drive_is_away_and_its_pause_outlasts_that`.
+
+A model-run tester then plugged a drive in again. The worker's lock had gone with the old file system, so `status` saw no worker, and a second could start. The worker now takes the lock again.

@@ -13,3 +13,5 @@
 **What is left.** Entries of 0.4.0 lack that number. If that release made both the revocation and the new key, such a repair still fails the account's waiting jobs.
 
 **Test.** `test_in_any_order_the_log_ends_the_jobs_of_revoked_keys_and_no_others` in `tests/store/endings/test_accounts.py`. What is left is in `tests/open/test_store.py`.
+
+**What the fix broke.** A model-run tester revoked an account after its repair, and then restored. Its jobs ran and were charged, since the repaired record knew no stamp of its key, and so the revocation seemed older than that key. A revocation now ends every key up to the log's last stamp. The test is `test_a_revocation_after_a_repair_ends_the_jobs_of_every_earlier_key`.

@@ -12,3 +12,5 @@ It signs the tunnel's name. A dispatcher accepts the names in `allowed_origins`.
 **Cost.** A site in `allowed_origins` could pass on a challenge to a worker that is given that site's URL, and so `*` names no tunnel. Between clusters on loopback a name never proved much, since most have the same port.
 
 **Tests.** `test_a_worker_that_reaches_only_a_tunnel_serves_through_it` and `test_a_tunnel_may_relay_if_it_is_named_or_leads_from_loopback_to_loopback`.
+
+**Still open.** A model-run tester found that a private cluster on the worker's own machine, at the same dispatcher's port, keeps it from ever trying the tunnel. Such a stranger sends no welcome, and only welcomes are counted. Plain `shoal up` draws that port at random.

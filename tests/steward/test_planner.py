@@ -19,7 +19,7 @@ class World:
         self.state, self.wanted, self.epoch = FIRST_STATE, "v1", 0
         self.ready = {name: ["v1"] for name in NAMES}
         self.beating, self.carried, self.running = set(NAMES), set(), []
-        self.beats, self.said = {}, {}
+        self.beats, self.said, self.fronts = {}, {}, set(NAMES)
         self.elect()
 
     def elect(self):
@@ -33,7 +33,7 @@ class World:
             for name in self.beating:
                 dispatcher = Process(f"{name}/d", name, name, 1)
                 member = CoordinatorRecord(
-                    Coordinator(name, "url", ""),
+                    Coordinator(name, "url" if name in self.fronts else "", ""),
                     Address(name),
                     "",
                     [],
@@ -182,6 +182,15 @@ def test_a_dead_coordinator_keeps_a_version_only_until_it_leaves_the_map():
     world = about_to_close()
     world.beating.remove("b")
     assert world.run(32).versions == ["v2"]
+
+
+def test_no_version_retires_while_no_front_can_say_that_jobs_wait_for_it():
+    world = about_to_close()
+    world.fronts = {"b"}
+    world.beating.remove("b")
+    assert world.run(120).versions == ["v1", "v2"]
+    world.beating.add("b")
+    assert world.run(30).versions == ["v2"]
 
 
 def test_one_long_round_does_not_skip_the_closing():

@@ -164,3 +164,4 @@ async def test_a_worker_rests_while_its_drive_is_away_and_its_pause_outlasts_tha
         for name in control.PAUSE_FILE, FILE_NAME:
             (unplugged / name).replace(drive / name)
         await eventually(lambda: ("paused" if is_paused else "connecting") in device._status().state)
+        assert control.is_running(drive)  # Its first lock went with the old file system.

@@ -73,12 +73,15 @@ class Planner:
         # When none is fit, as while all check their disks after a power cut, the layout waits for them.
         names = roster.mapped or [name for name in state.members if name in roster.members]
         members = [roster.members[name] for name in names]
+        busy = {version for member in members for version in member.busy}
+        if not any(member.coordinator.url for member in members):  # Only a front knows what jobs wait for.
+            busy.update(before.versions)
         versions, serving = self._rollout.step(
             *self._without_lost(before, None if is_staged else wanted),
             wanted,
             copied=roster.all_live_have,
             carries=lambda version: roster.all_live_run(version) and self._carries(version),
-            busy={version for member in members for version in member.busy},
+            busy=busy,
             elapsed_s=elapsed_s,
             is_closed=roster.all_say_closed,
             is_staged=is_staged,

@@ -329,14 +329,19 @@ class Lending:
             raise BadInput(advice_to_move(self._terms))
 
     async def _obey(self) -> None:
-        folder = self._terms.folder
-        while True:
-            is_asked = control.is_asked(folder)
-            self._rest.pause(control.read_pause(folder))
-            if is_asked:
-                await asyncio.sleep(control.POLL_S)  # The answer should tell of that pause.
-                await asyncio.to_thread(control.answer, folder, self._status())
-            await asyncio.sleep(control.LOOK_EVERY_S)
+        folder, was_away = self._terms.folder, False
+        with contextlib.ExitStack() as locks:
+            while True:
+                is_asked, until = control.is_asked(folder), control.read_pause(folder)
+                if was_away and until is not None:  # A drive that is plugged in again has lost its locks.
+                    with contextlib.suppress(OSError, BadInput):
+                        locks.enter_context(control.folder_lock(folder, 0))
+                was_away = until is None
+                self._rest.pause(until)
+                if is_asked:
+                    await asyncio.sleep(control.POLL_S)  # The answer should tell of that pause.
+                    await asyncio.to_thread(control.answer, folder, self._status())
+                await asyncio.sleep(control.LOOK_EVERY_S)
 
     def _status(self) -> control.Status:
         terms, traffic, slice_cache, display = self._terms, self._traffic, self._slice_cache, self._display

@@ -120,3 +120,19 @@ async def test_in_any_order_the_log_ends_the_jobs_of_revoked_keys_and_no_others(
         found = [accounts(store).named("ada", stamp) for stamp in stamps]
         failed = [isinstance(each, ApiError) for each in await asyncio.gather(*found, return_exceptions=True)]
         assert failed == [number < revoked for number in range(len(stamps))]
+
+
+async def test_a_revocation_after_a_repair_ends_the_jobs_of_every_earlier_key(tmp_path, store):
+    own = accounts(store, tmp_path / "b")
+    await own.create(Account("ada"))
+    repaired = store.records["account/ada"]  # It knows of no later key.
+    await own.revoke("ada")
+    stamp = (await own.authenticate(await own.rotate("ada", Limits()))).since
+    store.records["account/ada"] = repaired
+    await own.revoke("ada")
+    for entries in itertools.permutations(set(Folder(tmp_path / "b").read())):
+        store.records["account/ada"] = repaired
+        for entry in entries:
+            await effects._repeat_one(store, entry)
+        with pytest.raises(ApiError):
+            await accounts(store).named("ada", stamp)

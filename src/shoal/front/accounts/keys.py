@@ -329,7 +329,9 @@ class Accounts:
             old = _read(record)
             account = msgspec.structs.replace(old.account, **msgspec.to_builtins(limits))
             is_replacement = key_hash and (old.key_hash or old.suspended_key_hash)
-            revoked_below = old.revoked_below if is_replacement else old.since + 1
+            revoked_below = old.revoked_below
+            if not is_replacement:  # A repaired record may not know the stamp of the last key.
+                revoked_below = max(old.since, await self.endings.last_stamp()) + 1
             ended = await self.endings.append(
                 KeyEnded(name, True, bool(key_hash), account.closed_only, revoked_below)
             )
