@@ -7,3 +7,5 @@ After a rename from `granite` to `ibm/granite`, an identical retry gets 409. Fro
 **Cause.** The same body now resolves to the new name, as its short form. `_same_request` and `origin_of` take that for another model.
 
 **The fix to try.** Accept a retry whose body names the model as its id does, or whose fleet has that among its former names.
+
+**Test.** `tests/open/test_names.py`, which is expected to fail.
