@@ -10,9 +10,9 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from checks.links import Link
-from checks.records import Drought, Interval, now_ms
-from checks.tap import CLAIM, CLAIM_KIND, RESULT, RESULT_KIND, Tap, claimed_interval
-from checks.work import PROOFS, SUMS, read_wants
+from checks.records import Drought, Interval, Saw, now_ms
+from checks.tap import CLAIM, CLAIM_KIND, RESULT, RESULT_KIND, Tap, claimed_interval, note
+from checks.work import PROOFS, SUMS, name_rows, read_wants
 from shoal.model.experts.compact import compact
 from shoal.model.experts.expert import Slice, compute
 from shoal.wire import frames
@@ -89,6 +89,13 @@ class Honest(Tap):
             return False
         self.habits.next_lapse = back + int(AWAKE_S * 1000)
         return True
+
+
+class Witness(Honest):
+    """Notes each row that it is shown."""
+
+    def see(self, asked: bytes) -> None:
+        note(Saw(now_ms(), self.number, name_rows(asked)))
 
 
 class Liar(Honest):
@@ -328,5 +335,5 @@ ROLES = {
     for role in (Honest, Liar, Impostor, Bluffer, Smuggler, Framer, Replayer, Quitter, Sleeper, Lapser)
 }
 ROLES |= {"creditor": Creditor, "shirker": Shirker, "prover": Honest, "gpu": Honest}
-ROLES |= {"migrant": Creditor}
+ROLES |= {"migrant": Creditor, "witness": Witness}
 ROLES |= {"colluder": Colluder, "accomplice": Colluder, "lurker": Lurker}

@@ -12,6 +12,7 @@ import sys
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Sequence
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
@@ -79,8 +80,8 @@ class Coordinator:
         self.data, self.old_data = folder / "data", folder / "old-data"
         self.front_due = 0  # When a front that has started again must be listening.
 
-    def start(self, *options: str) -> None:
-        command = [*self.host.enter, *SHOAL, "coordinator", "--config", str(self.config)]
+    def start(self, *options: str, program: Sequence[str] = ("coordinator",)) -> None:
+        command = [*self.host.enter, *SHOAL, *program, "--config", str(self.config)]
         with (self.folder / "log").open("ab") as log:
             # Linux shares out its cores by session, so the load can't starve a coordinator.
             self._process = subprocess.Popen(
@@ -143,7 +144,7 @@ class Coordinator:
         subprocess.run(["cp", "-a", "--sparse=always", self.data, self.old_data], check=True)
         self.signal(signal.SIGCONT)
 
-    def set(self, setting: str, value: int | str) -> None:
+    def set(self, setting: str, value: int | str | list[str]) -> None:
         others = re.sub(rf"(?m)^{setting} = .*\n", "", self.config.read_text())
         draft = self.config.with_suffix(".new")
         draft.write_text(f"{setting} = {json.dumps(value)}\n{others}")

@@ -6,6 +6,7 @@ import itertools
 import json
 import random
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
@@ -44,13 +45,19 @@ class Plan(msgspec.Struct):
     droughts: list[Drought]
     fleet: str  # One of FLEETS.
     homes: list[str] = []  # The cluster's fleets that it joins by turns. With none, the cluster chooses.
+    belongs: str = ""  # A witness's `home`, which need not be the fleet that it asks for.
+    invitation: str | None = None
 
 
 class TappedMachine(Machine):
-    def __init__(self, role: str, habits: Habits, *machine: Any) -> None:
-        super().__init__(*machine)
+    def __init__(self, role: str, habits: Habits, *machine: Any, **named: Any) -> None:
+        super().__init__(*machine, **named)
         self.taps: list[Tap] = []
         self._role, self._habits = role, habits
+
+    def own_cluster(self) -> str:
+        """A witness meets a trial, and so must know whose welcome to take."""
+        return self.name_in_welcomes if self._role == "witness" else ""
 
     async def dial(self, url: str, listener: Listener) -> Connection:
         tap = ROLES[self._role](len(self.taps), cast(Line, listener), self._habits)
@@ -86,6 +93,10 @@ def equip(plan: Plan) -> tuple[links.Link, int]:
     link = LINKS.get(plan.role, links.PLAIN if plan.fleet == "whole" else links.THIN)
     if plan.role in SMALL_ROLES or plan.fleet == "small":
         return link, sum(info["size_bytes"] for info in layers[0]) - 1
+    if plan.role == "witness":  # It is alone in its fleet, through rollouts too.
+        return links.Link(0.002), sum(
+            info["size_bytes"] for model in plan.models for info in slices_of(model)
+        )
     return link, sum(info["size_bytes"] for layer in layers for info in layer)
 
 
@@ -104,7 +115,7 @@ async def report_droughts(plan: Plan, machine: TappedMachine) -> None:
 async def live(plan: Plan) -> None:
     folder = Path(plan.folder)
     identity = load_identity(folder)
-    note(records.Started(now_ms(), 0, identity.id, plan.role))
+    note(records.Started(now_ms(), 0, identity.id, plan.role, plan.belongs))
     link, budget_bytes = equip(plan)
     loot, debts = folder.parent / "loot", Path(plan.debts)
     withheld = Withheld({slices_of(model)[0]["hash"] for model in plan.models}, plan.droughts)
@@ -113,13 +124,19 @@ async def live(plan: Plan) -> None:
     )
     async with open_session(Path(plan.ca) if plan.ca else None, reuse=True) as session:
         slice_cache = DiskCache(folder / "slices", budget_bytes, session, None)
-        machine = TappedMachine(plan.role, habits, plan.urls, session, slice_cache, compute, Uplink(None))
-        machine.device, receipts = identity.id, Receipts()
+        parts = plan.urls, session, slice_cache, compute, Uplink(None)
+        machine = TappedMachine(
+            plan.role, habits, *parts, find_key=partial(asyncio.sleep, 0, plan.invitation)
+        )
+        machine.device, receipts, credentials = identity.id, Receipts(), identity.credentials()
+        credentials.cluster_key = plan.invitation
         async with asyncio.TaskGroup() as group:
             reporting = group.create_task(report_droughts(plan, machine))
             for machine.wished_fleet in itertools.cycle(plan.homes or [""]):
-                terms = identity.credentials(), budget_bytes, plan.role
-                worker = Worker(machine, *terms, receipts=receipts, claims_in_parts=False)
+                terms = credentials, budget_bytes, plan.role
+                worker = Worker(
+                    machine, *terms, receipts=receipts, claims_in_parts=False, cluster=machine.own_cluster
+                )
                 running = group.create_task(worker.run())
                 if len(plan.homes) < 2 or now_ms() + 2 * STAY_MS > plan.until:
                     break

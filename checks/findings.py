@@ -1,7 +1,7 @@
 """The checks by name, and how each of them fared."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 CHECKS = {
     "exact": "a completed reply has the reference's text, scores, digest and finish reason",
@@ -105,12 +105,16 @@ MENDING_MS = {"mends: files": 40_000, "mends: hangs": 20_000, "mends: cells": 60
 
 
 class Findings:
-    def __init__(self, unsought: Collection[str] = ()) -> None:
-        self._unsought = unsought
+    """Of `checks`, which has the meaning of each. The cases of the others in `CHECKS` are passed over."""
+
+    def __init__(self, unsought: Collection[str] = (), checks: Mapping[str, str] = CHECKS) -> None:
+        self._unsought, self.checks = unsought, checks
         self.cases: Counter[str] = Counter()
-        self.violations: dict[str, list[str]] = {name: [] for name in CHECKS}
+        self.violations: dict[str, list[str]] = {name: [] for name in checks}
 
     def expect(self, check: str, holds: object, *evidence: object) -> None:
+        if check not in self.checks and check in CHECKS:
+            return
         self.cases[check] += 1
         if not holds:
             self.violations[check].append(" ".join(map(str, evidence)))
@@ -121,7 +125,7 @@ class Findings:
 
     @property
     def idle(self) -> set[str]:
-        return {name for name in CHECKS if not self.cases[name] and name not in self._unsought}
+        return {name for name in self.checks if not self.cases[name] and name not in self._unsought}
 
     @property
     def passed(self) -> bool:

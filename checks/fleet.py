@@ -23,7 +23,7 @@ from checks.records import Blackout, Departure, Drought, Ended, Journal, Mending
 from checks.web import NETWORK_ERRORS, open_session
 
 ROOT = Path(__file__).parent.parent
-DEVICE_ENVIRONMENT = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+DEVICE_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1"}
 FIRST_DROUGHT_MS, DROUGHT_MS, DROUGHT_EVERY_MS = 14_000, 7_000, 100_000
 LIAR_LIFE_MS = 15_000  # A liar is soon barred, so another identity takes its place.
 PROVERS, GPUS = 9, 3
@@ -104,11 +104,15 @@ class Fleet:
         seed = random.Random(f"{self._plan.seed} {name}").getrandbits(32)  # Whatever others there are.
         plan = msgspec.structs.replace(self._plan, role=role, folder=folder, seed=seed, until=until)
         plan.homes = self._homes_of(name, role)
+        await self._record_life(name, plan)
+
+    async def _record_life(self, name: str, plan: Plan) -> None:
         with Journal(self._out / f"{next(self._lives):03}-{name}.life.gz") as journal:
             # In a group of its own, a frozen device is safe from the hang-up when its shell exits.
             command = sys.executable, "-m", "checks.device"
+            environment = os.environ | DEVICE_ENVIRONMENT
             process = await asyncio.create_subprocess_exec(
-                *command, stdin=PIPE, stdout=PIPE, cwd=ROOT, env=DEVICE_ENVIRONMENT, process_group=0
+                *command, stdin=PIPE, stdout=PIPE, cwd=ROOT, env=environment, process_group=0
             )
             assert process.stdin and process.stdout
             process.stdin.write(msgspec.json.encode(plan))

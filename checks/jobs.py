@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import itertools
 import json
+import logging
 import random
 import secrets
 from collections.abc import Callable, Sequence
@@ -17,6 +18,8 @@ from checks.layouts import naming
 from checks.prompts import Content, Prompts
 from checks.records import Attempt, Job, Journal, Unsought, now_ms
 from checks.web import NETWORK_ERRORS
+
+log = logging.getLogger(__name__)
 
 # Whether it is a batch, and what its user does.
 PLANS = [(False, "left"), (False, "followed"), (True, "left"), (False, "cancelled"), (False, "hurried")]
@@ -41,16 +44,24 @@ def _reply(content: Content, body: dict[str, Any], text: str, finish_reason: str
     reply = Attempt(body["id"], "", content, False, 0, 0, outcome="done", text=text)
     reply.versions, reply.finish_reason = [body["system_fingerprint"]], finish_reason
     reply.seed, reply.digest = body["shoal"]["seed"], body["shoal"]["logits_digest"]
+    usage = body["usage"]
+    reply.prompt_tokens = usage.get("prompt_tokens") or usage["input_tokens"]
     return reply
 
 
-def _response_reply(content: Content, body: dict[str, Any], streamed: str | None = None) -> Attempt:
+def response_reply(content: Content, body: dict[str, Any], streamed: str | None = None) -> Attempt:
     whole = "".join(part["text"] for item in body["output"] for part in item["content"])
     finish_reason = "length" if body["status"] == "incomplete" else "stop"
     return _reply(content, body, whole if streamed is None else streamed, finish_reason)
 
 
+def lines_of(contents: dict[str, Content]) -> str:
+    return "".join(json.dumps({"custom_id": id, "body": body}) + "\n" for id, body in contents.items())
+
+
 class JobClients:
+    call_s = CALL_S
+
     def __init__(
         self,
         session: aiohttp.ClientSession,
@@ -104,9 +115,9 @@ class JobClients:
             streamed = "".join(events[number].get("delta", "") for number in sorted(events))
             plain = await self._json("POST", "responses", lambda: json.dumps(body), headers=key)
             job.replies = [
-                _response_reply(content, final),
-                _response_reply(content, final, streamed),
-                _response_reply(content, plain),
+                response_reply(content, final),
+                response_reply(content, final, streamed),
+                response_reply(content, plain),
             ]
         await _sleep_until(until)
         job.repeated_path = await self._create(job, "responses", body | {"background": True}, key)
@@ -135,18 +146,20 @@ class JobClients:
         named = naming(self._models, secrets.token_hex(8))
         contents = {str(number): self._content() | named for number in range(LINES)}
         contents[BAD_LINE] = {"messages": []}
-        text = "".join(json.dumps({"custom_id": id, "body": body}) + "\n" for id, body in contents.items())
+        batch = {"input_file_id": await self._upload(lines_of(contents)), "endpoint": "/v1/chat/completions"}
+        job.path = await self._create(job, "batches", batch, {})
+        job.accepted, job.lines = now_ms(), list(contents)
+        await self._read_results(job, await self._ended(job, until), contents)
 
+    async def _upload(self, text: str) -> str:
         def form() -> aiohttp.FormData:
             fields = aiohttp.FormData({"purpose": "batch"})
             fields.add_field("file", text.encode(), filename="requests.jsonl")
             return fields
 
-        file = await self._json("POST", "files", form)
-        batch = {"input_file_id": file["id"], "endpoint": "/v1/chat/completions"}
-        job.path = await self._create(job, "batches", batch, {})
-        job.accepted, job.lines = now_ms(), list(contents)
-        final = await self._ended(job, until)
+        return str((await self._json("POST", "files", form))["id"])
+
+    async def _read_results(self, job: Job, final: Any, contents: dict[str, Content]) -> None:
         for file_id in filter(None, [final["output_file_id"], final["error_file_id"]]):
             _, results = await self._call("GET", f"files/{file_id}/content")
             for result in map(json.loads, results.splitlines()):
@@ -199,9 +212,10 @@ class JobClients:
             target, sent = f"{url or self._rng.choice(self._urls)}/v1/{path}", self._own | (headers or {})
             with contextlib.suppress(*NETWORK_ERRORS):
                 async with (
-                    asyncio.timeout(CALL_S),
+                    asyncio.timeout(self.call_s),
                     self._session.request(method, target, data=data(), headers=sent) as response,
                 ):
                     if response.status not in (429, 503, 504):
                         return response.status, await response.read()
+                    log.info("%s %s: %d %s", method, target, response.status, await response.text())
             await asyncio.sleep(RETRY_S)

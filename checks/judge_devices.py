@@ -175,10 +175,21 @@ def judge_devices(record: Record, skew_ms: int, out: Findings) -> None:
         if account.probes:
             few = len(account.probes) <= account.probes_due
             out.expect("credit: probes", few, device, len(account.probes), "of at most", account.probes_due)
+        for act in (each for each in record.acts if each.goes_back):
+            _forget(account, act)
         _judge_readings(device, account, record.readings, skew_ms, out)
     for url in {each.url for each in record.readings} | {each.url for each in record.attempts}:
         if not any(each.final and each.url == url for each in record.readings):
             out.expect("credit: final", False, url, "gave no last reading")
+
+
+def _forget(account: Account, act: records.Act) -> None:
+    """The credit that a store may have lost by going back to its backup."""
+    account.acknowledged = {
+        interval: at
+        for interval, at in account.acknowledged.items()
+        if at < act.backup_began or account.worked.get(interval, at) > act.at
+    }
 
 
 def _judge_numbers(device: str, account: Account, out: Findings) -> None:

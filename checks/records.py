@@ -55,6 +55,7 @@ class Attempt(msgspec.Struct, tag=True, omit_defaults=True):
     volunteer: bool = False  # Its key is a device's.
     named: list[tuple[str, int]] = []  # The id and the seed, each time that they were given.
     port: int = 0  # Of the recorder's end of its connection.
+    account: str = ""  # Only a story says.
 
     def __str__(self) -> str:
         """With what is long at the end, where it may be cut."""
@@ -83,6 +84,7 @@ class Job(msgspec.Struct, tag=True, omit_defaults=True):
     lines: list[str] = []  # A batch's custom ids,
     results: list[str] = []  # and those in its files of results.
     replies: list[Attempt] = []  # Of a batch's lines. Or a response's: fetched, streamed, and as no job.
+    account: str = ""  # Only a story says.
 
 
 class Outage(msgspec.Struct, tag=True):
@@ -234,6 +236,53 @@ class Unsought(msgspec.Struct, tag=True):
     checks: list[str]
 
 
+class Act(msgspec.Struct, tag=True):
+    """The operator stopped all coordinators, worked on the store, and started them again `at` that time."""
+
+    kind: str
+    backup_began: int
+    at: int
+    goes_back: bool  # What came after the backup began may be lost.
+    damaged_ids: int = 0  # Of those that the backup lacks.
+
+
+class Thing(msgspec.Struct, tag=True):
+    """A key, a file or a job. The times are those of the cluster's confirmations."""
+
+    name: str
+    kind: Literal["keys", "files", "jobs"]
+    account: str
+    made: int
+    ended: int = 0
+    how: Literal["", "revoked", "rotated", "deleted", "cancelled"] = ""
+
+
+class Look(msgspec.Struct, tag=True):
+    """What was `found` of a thing: "whole", a job's status if it lacks a reply, or an HTTP status."""
+
+    name: str
+    began: int
+    found: str
+    digests: list[str] = []  # Of a job's replies,
+    tokens: int = 0  # and their usage.
+
+
+class Use(msgspec.Struct, tag=True):
+    """The tokens that /v1/accounts shows, by account."""
+
+    began: int
+    ended: int
+    tokens: dict[str, int]
+
+
+class Published(msgspec.Struct, tag=True):
+    """From then on, this fleet may serve that version."""
+
+    fleet: str
+    version: str
+    at: int
+
+
 class Event(msgspec.Struct, tag=True, array_like=True):
     """Something on one of a device's connections, which are numbered."""
 
@@ -244,6 +293,7 @@ class Event(msgspec.Struct, tag=True, array_like=True):
 class Started(Event):
     device: str
     role: str
+    home: str = ""  # Of a witness: the only fleet whose requests it may see.
 
 
 class Ended(Event):
@@ -289,6 +339,10 @@ class Called(Event):
     hedge: bool = False
 
 
+class Saw(Event):
+    rows: list[int]  # The names of a call's rows.
+
+
 class Answered(Event):
     call: int
     trick: str
@@ -308,10 +362,11 @@ class Told(Event):
 
 DeviceEvent = (
     Started | Ended | Dialled | Closed | Welcomed | Refused | Leased | Beat | Renewed | Called | Answered
-) | (Claimed | Told)
+) | (Claimed | Told | Saw)
 Entry = (Attempt | Outage | Fault | Mending | Death | Drafts | Reading | Drought | Unsought) | (
     Costly | Spell | Revocation | Blackout | Departure | Limp | FrontLoss | Job | Bill | Layout
 )
+StoryEntry = Act | Thing | Look | Use | Published
 
 
 def encode_line(entry: msgspec.Struct) -> bytes:
@@ -361,12 +416,17 @@ class Record(msgspec.Struct):
     departures: list[Departure] = []
     bills: list[Bill] = []
     layout: Layout = msgspec.field(default_factory=Layout)
+    acts: list[Act] = []
+    things: list[Thing] = []
+    looks: list[Look] = []
+    uses: list[Use] = []
+    published: list[Published] = []
 
 
 def load(folder: Path) -> Record:
     record = Record()
     for path in sorted(folder.rglob("*.log.gz")):
-        entries = list(_read(path, Entry))
+        entries = list(_read(path, Entry | StoryEntry))
         record.attempts += [each for each in entries if isinstance(each, Attempt)]
         record.outages += [each for each in entries if isinstance(each, Outage)]
         record.faults += [each for each in entries if isinstance(each, Fault)]
@@ -383,6 +443,11 @@ def load(folder: Path) -> Record:
         record.front_losses += [each for each in entries if isinstance(each, FrontLoss)]
         record.jobs += [each for each in entries if isinstance(each, Job)]
         record.bills += [each for each in entries if isinstance(each, Bill)]
+        record.acts += [each for each in entries if isinstance(each, Act)]
+        record.things += [each for each in entries if isinstance(each, Thing)]
+        record.looks += [each for each in entries if isinstance(each, Look)]
+        record.uses += [each for each in entries if isinstance(each, Use)]
+        record.published += [each for each in entries if isinstance(each, Published)]
         record.unsought += [name for each in entries if isinstance(each, Unsought) for name in each.checks]
         record.layout = next((each for each in entries if isinstance(each, Layout)), record.layout)
         if path.name.startswith("fleet"):

@@ -91,6 +91,7 @@ class Tap:
         asked = frame[CALL.size + 4 * count :]
         if flags & COMPACT_FLAG:
             asked, self.nonces[call] = asked[:-NONCE_BYTES], asked[-NONCE_BYTES:]
+        self.see(asked)
         wants, rows = work.read_wants(asked)
         names = () if wants == work.BOTH else work.name_pieces(asked)
         about = self.intervals[call], leases, wants, rows, names, bool(flags & HEDGE_FLAG)
@@ -99,6 +100,9 @@ class Tap:
             self.send(json.dumps({"type": "decline", "call": call}).encode())
         else:
             self.line.on_frame(frame)
+
+    def see(self, asked: bytes) -> None:
+        """A call's work."""
 
     def report_holdings(self) -> None:
         if self._holdings:

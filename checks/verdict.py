@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checks.exchange import logprobs_of, text_of
-from checks.findings import CHECKS, MENDING_MS, Findings
+from checks.findings import MENDING_MS, Findings
 from checks.judge_devices import judge_devices
 from checks.judge_errors import judge_errors
 from checks.judge_fleets import judge_fleets
@@ -87,7 +87,7 @@ def describe(record: Record, findings: Findings) -> str:
     costly = Counter(f"{each.kind} {each.status}" for each in record.costly)
     lines.append(f"costly requests: {dict(sorted(costly.items()))}")
     troubles = []
-    for name, meaning in CHECKS.items():
+    for name, meaning in findings.checks.items():
         violations = findings.violations[name]
         word = "IDLE" if name in findings.idle else "ok" if findings.cases[name] else "unsought"
         word = f"BROKEN {len(violations)}" if violations else word

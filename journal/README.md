@@ -214,7 +214,7 @@ Throwaway code that decided something before the product was built. Only its fin
 
 - [Bugs](bugs/README.md), by area: how each was found, its cause and its fix
 - [Real machines](real-machines.md)
-- [The black-box check, with a greedy account](bystanders.md), and [with a herd and true errors](surges.md)
+- [The black-box check, with a greedy account](bystanders.md), [with a herd and true errors](surges.md), and [with restores, upgrades and fleets](stories.md)
 - [A front that is short of CPU sheds a herd](starved-fronts.md)
 - [The independent check](independent-check.md), and [the last checks of 0.2.1](last-checks-of-0.2.1.md)
 - [The dispatcher's C read, and the relay under faults](kernels-and-relay.md)
