@@ -108,3 +108,46 @@ But under starvation, replies ran 3 to 12% slower than at `b350c3c6`, in five pa
 | `test_cadence`, with its pins | It had lost one bound, which is back |
 | `cluster/test_moving_jobs` | Weaker. It had demanded half of the bug of swapped names. Its toys now have the same weights, so it no longer moves a batch across versions. It has since got its two versions back |
 | `checks/conduct.py` | As strict |
+
+## Testers of the faster system
+
+Three more model-run testers had an hour with `882dfe66`. They shared eight cores with five builders and the suite, at a load of 40 to 120, so much went untried.
+
+| Part | New bugs | What held | Not tried |
+| --- | --- | --- | --- |
+| A record of clients, checked against the promises | 3 | 14 runs with 293 faults, 33 publishes and overload. All 19,647 completed replies were exact, 6,243 retried ids kept one answer, and 3,327 accounts paid exactly. None of 885 lies was taken | `ef5b18cc` with a full core |
+| Clients | 4 | See below. 30 runs of the official SDKs and three agent libraries passed, against a scripted MiniMax | The real Granite, whose three tries timed out untraced; other families with those libraries; charges |
+| The operator's tools | 6 | An upgrade of two fleets with running workers, a kill and two commands at once: 43 retries, 23 jobs and 61 unsettled calls came out right. Going back and upgrading again | Restores and forced starts of members, trials, secrets, and repairs in MongoDB |
+
+The record needed more cores, to answer one question: do the promises hold with early sums, overload, starved processes and the faults that were never drawn? So it ran on one VM of 32 cores, for 31 minutes.
+
+Ten scripted models gave these replies through real clusters. Two of their templates were shortened copies.
+
+| | 0.4.0 | `882dfe66` |
+| --- | --- | --- |
+| 422s among 1,060 valid replies | 66 | 8, all for a hash with an exponent, which is mended |
+| Wrong replies with 200 among those | 50 | 0 |
+| Wrong replies with 200 among 266 with a tag dropped or repeated | 42 | 0 |
+
+### Testers of the next fixes
+
+Each had under half an hour. The fixes of their finds have had no tester, but their scripts for tools, revocations and the reboot were run again.
+
+| Part | Bugs | Made by the fixes | Left open |
+| --- | --- | --- | --- |
+| Tools' types, and a request's choices | 4 | 3 | A rest of one |
+| The store | 3 | 1 | [Twins on one page](bugs/a-twin-shares-its-page.md) |
+| Workers and pages | 4 | 1 | [A kept key](bugs/a-kept-key-opened-another-cluster.md), and a tunnel beside a local cluster |
+| Fleets | 2 | Not known | [A like name](bugs/a-like-name-gave-a-retry-409.md) |
+
+They also read the changed tests, with the earlier edits to those of carriers, porters and names. `repair/test_credit` no longer lost the head or a run for good, and three new tests of withdrawals had been cut to half of their cases. Both are put back.
+
+### Their leads
+
+- A repair without `--backup` that is repeated with one says "no damage". So may that of a store from an earlier identity.
+- An interrupted `keys rotate` leaves an entry that ends the working key at a later restore.
+- A second rollback, or a repair, forgets a pending `reinstate --all`.
+- In one run with members, use was 105 and 15 tokens below the replies' totals. A like gap matched batch lines without `cached_tokens`.
+- With Granite, a tool's limits may displace the template's words on how to call, if there is no system message.
+- A connection that is reset may count as the third loss that gives 422 `engines_lost`.
+- Runs and batches of 0.4.0 have no twin until a fold touches them. What twins cost at full size is not measured.

@@ -56,3 +56,9 @@ The three black-box runs all used the first arithmetic, while every new import g
 
 Three of its liars wait for a compact proof to lie in, so its cases don't depend on timing. Three copies ran at once on three cores, and each had 269 to 393 right compact proofs and 6 to 8 false ones.
 It fails without both kinds. It judges no deadline, since it shares its cores, and it has faults of devices but none of coordinators.
+
+## On eight cores
+
+CI now has eight cores, so the lanes run in turn, each test with as many cores as before. In the first such run, other work kept the load at 40 to 120 and the host withheld up to a third of the CPU.
+The `alone` lane took 19 minutes, and the plain one 33. [One test failed](bugs/the-emulator-was-the-busiest.md), by its own set-up.
+Running two lanes together would save perhaps ten minutes, but clusters would starve the plain tests, as above. The limit of 90 minutes does not call for that.

@@ -95,6 +95,10 @@ async def test_any_one_record_costs_only_what_the_report_owns_up_to(lone, tmp_pa
         both = [key, records.twin_of(key)]
         at_once, claimed, report = await repaired(ledger, lone, both, has_backup and tmp_path / "backup")
         assert at_once < claimed == ledger.earned and "are lost" in report
+    for key in records.HEAD, *keys_of(ledger, records.RUNS):
+        both = [key, records.twin_of(key)]
+        at_once, claimed, _ = await repaired(ledger, lone, both, has_backup and tmp_path / "backup")
+        assert at_once == claimed == ledger.earned, key
     for key in keys_of(ledger, records.SHARDS):
         both = [key, records.twin_of(key)]
         at_once, claimed, report = await repaired(ledger, lone, both, has_backup and tmp_path / "backup")

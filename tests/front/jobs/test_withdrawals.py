@@ -138,7 +138,7 @@ async def test_a_batch_that_a_list_has_shown_runs(rig, monkeypatch, clients, ord
     assert has_ended(await here.batches.retrieve(shown.id))
 
 
-@pytest.mark.parametrize(("order", "is_lost"), [("responses", True), ("batches", False)], indirect=["order"])
+@pytest.mark.parametrize("is_lost", [False, True])
 async def test_another_front_withdraws_it_if_its_own_is_lost_or_stays_cut_off(
     rig, monkeypatch, clients, order, is_lost
 ):
@@ -153,7 +153,7 @@ async def test_another_front_withdraws_it_if_its_own_is_lost_or_stays_cut_off(
     assert has_ended(await calls(there).retrieve(id)) and rig.started.qsize() == 1
 
 
-@pytest.mark.parametrize(("order", "is_late"), [("responses", True), ("batches", False)], indirect=["order"])
+@pytest.mark.parametrize("is_late", [False, True])
 async def test_a_retry_whose_claim_lands_and_which_then_fails_keeps_no_job(
     rig, monkeypatch, clients, order, is_late
 ):
@@ -168,7 +168,6 @@ async def test_a_retry_whose_claim_lands_and_which_then_fails_keeps_no_job(
     assert rig.started.empty() and not await used_tokens(rig)
 
 
-@pytest.mark.parametrize("order", ["responses"], indirect=True)
 async def test_it_stays_for_a_retry_that_got_it_though_all_other_attempts_fail(
     rig, monkeypatch, clients, order
 ):
