@@ -137,10 +137,10 @@ Each had under half an hour. The fixes of their finds have had no tester, but th
 | --- | --- | --- | --- |
 | Tools' types, and a request's choices | 4 | 3 | A rest of one |
 | The store | 3 | 1 | [Twins on one page](bugs/a-twin-shares-its-page.md) |
-| Workers and pages | 4 | 1 | [A kept key](bugs/a-kept-key-opened-another-cluster.md), and a tunnel beside a local cluster |
+| Workers and pages | 5 | 1 | [A kept key](bugs/a-kept-key-opened-another-cluster.md), a tunnel beside a local cluster, and a tab on a very slow line |
 | Fleets | 2 | Not known | [A like name](bugs/a-like-name-gave-a-retry-409.md) |
 
-They also read the changed tests, with the earlier edits to those of carriers, porters and names. `repair/test_credit` no longer lost the head or a run for good, and three new tests of withdrawals had been cut to half of their cases. Both are put back.
+They also read the changed tests, with the earlier edits to those of carriers, porters and names. `repair/test_credit` no longer lost the head or a run for good, and three new tests of withdrawals had been cut to half of their cases. Both are put back. `test_chat` no longer wants `**34, PIN 12**` as written, since that is CommonMark's bold. `test_transfer`'s slow line is weaker by itself, and the new test that makes up for it has only the cache in memory.
 
 ### Their leads
 
