@@ -6,6 +6,7 @@ import itertools
 import math
 import os
 import random
+import re
 import time
 import uuid
 from collections import defaultdict
@@ -13,10 +14,10 @@ from dataclasses import dataclass, field
 from statistics import fmean, median
 
 import aiohttp
-import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
 from shoal.client import Attempt, Client, RequestFailed
+from shoal.lab.bench.usage import Meter
 from shoal.lab.load.records import Conversation, Stream, Turn
 from shoal.model.toy import toy_words
 
@@ -101,8 +102,8 @@ class Trial:
         return heard / (span[1] - span[0])
 
     def accounts(self, span):
-        """The busy shares of its cores, of the busiest dispatcher's, and of the fullest layer's uplinks."""
-        names = {"cpu": "cpu", "disp": "chats_busiest_dispatcher_share", "up": "chats_fullest_layer_share"}
+        """Shares of its cores: all that are busy, and those that take requests. And of the fullest uplinks."""
+        names = {"cpu": "cpu", "door": "door", "up": "chats_fullest_layer_share"}
         return {
             short: fmean([value for at, value in self.readings[name] if span[0] <= at < span[1]] or [0])
             for short, name in names.items()
@@ -146,6 +147,15 @@ class Trial:
             turn.streams.append(Stream(attempt.version, receipt.seed, attempt.text, *ending))
         return request
 
+    def add(self, usage):
+        """As the meter's journal."""
+        cores_s = len(os.sched_getaffinity(0)) * (usage.until_s - usage.from_s)
+        door_s = sum(
+            spent_s for name, spent_s in usage.cpu_s.items() if re.search("front|mongod|bench", name)
+        )
+        self.readings["cpu"].append((now(), sum(usage.cpu_s.values()) / cores_s))
+        self.readings["door"].append((now(), door_s / cores_s))
+
     async def stop(self):
         for task in self._tasks:
             task.cancel()
@@ -165,10 +175,8 @@ class Trial:
                 self._start(self.ask(*self.lengths, None if self.insists else self.deadline_s))
 
     async def _read(self):
-        cores, urls = os.sched_getaffinity(0), self.ready.run.urls
-        for url in itertools.cycle(urls):
-            percents = psutil.cpu_percent(percpu=True)
-            self.readings["cpu"].append((now(), fmean(percents[core] for core in cores) / 100))
+        self._start(Meter(self.ready.run.plan).run(self.clock, self))
+        for url in itertools.cycle(self.ready.run.urls):
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
                 async with asyncio.timeout(2), self._http.get(f"{url}/metrics") as reply:
                     for family in text_string_to_metric_families(await reply.text()):

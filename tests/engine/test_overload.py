@@ -140,6 +140,29 @@ def test_replies_are_not_let_in_until_all_miss_their_deadlines():
     assert sum(reply.done for reply in replies) > 0.7 * sum(not reply.failure for reply in replies) > 15
 
 
+def ends_in_time(replies):
+    return sum(reply.done for reply in replies) / sum(not reply.failure for reply in replies)
+
+
+def test_twice_the_replies_that_it_can_finish_are_refused_before_any_misses_its_deadline():
+    fleet = Fleet()
+    fleet.rows_a_turn = 4
+    fleet.finish(ask(fleet, 1, max_tokens=40))
+    replies = offer(fleet, 5, 18, 9.0, lambda: ask(fleet, 1, 9.0, max_tokens=40))
+    assert ends_in_time(replies) > 0.9 and sum(reply.done for reply in replies) > 20
+
+
+def test_short_deadlines_that_a_full_fleet_would_miss_get_no_longer_one_refused():
+    fleet = Fleet()
+    fleet.rows_a_turn = 4
+    fleet.finish(ask(fleet, 1, max_tokens=40))
+    for _ in range(20):
+        ask(fleet, 1, max_tokens=900)
+    fleet.run(3)
+    assert [ask(fleet, 1, 2.0, max_tokens=20) for _ in range(8)][-1].failure == "busy"
+    assert not ask(fleet, 1, 6.0, max_tokens=60).failure
+
+
 def test_nor_are_prompts_that_would_queue_at_devices_which_seem_to_have_room():
     fleet = Fleet()
     fleet.rows_a_turn, fleet.health["rows_per_s"] = 8, 5000.0

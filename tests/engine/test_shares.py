@@ -1,11 +1,15 @@
 """Long prompts and batch work get their shares also where the engine's own trunk or memory is the limit."""
 
+import math
+
 import pytest
 
 from shoal.engine.rules import WARM_S
 from shoal.model.trunk.forward import PAGE_TOKENS
+from shoal.wire.chat_messages import Load
+from shoal.wire.row_messages import Priority
 from tests.engine.fleet import Fleet
-from tests.engine.hosting import commit
+from tests.engine.hosting import Link, commit
 from tests.engine.test_admission import LONG, ask
 from tests.engine.test_batch_work import submit_many
 from tests.engine.test_memory import pages_bytes
@@ -102,3 +106,24 @@ def test_chats_that_would_always_fill_the_memory_pass_it_only_for_a_while():
         else:
             fleet.turn()
     line.assert_exact()
+
+
+@pytest.mark.parametrize("pages", [5, 9, 16])
+def test_a_large_line_saves_up_its_share_and_then_holds_its_memory_only_as_long_as_a_chat(pages):
+    """Replies at another engine earn most of that share, and stop when the line begins."""
+    fleet, other, tokens = Fleet(kv_bytes=pages_bytes(16)), Link(None), pages * PAGE_TOKENS - 20
+    chats = [ask(fleet, 1, max_tokens=20 + at) for at in range(20)]
+    (line,) = submit_many(fleet, 1, tokens, 10)
+    began_at = math.inf
+    while not line.done and fleet.now < 12:
+        if any(rows.is_batch for rows in fleet.asked):
+            began_at = min(began_at, fleet.now)
+        fleet.engine.handle(other, Load(0, 0, [], replies_per_s=10_000.0 * (fleet.now < began_at)), fleet.now)
+        if sum(not chat.done for chat in chats) < 20:
+            chats.append(ask(fleet, 1, max_tokens=fleet.rng.randrange(20, 60)))
+        assert sum(rows.is_batch and rows.priority is Priority.REPLY for rows in fleet.asked) <= 2
+        fleet.asked.clear()
+        fleet.turn()
+    line.assert_exact()
+    assert began_at > 0.9 * tokens / (10_000 / 50) and fleet.now - began_at < 0.2 * (tokens / 32 + 10)
+    fleet.finish(*chats)

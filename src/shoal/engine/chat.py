@@ -43,6 +43,13 @@ class Turn(NamedTuple):
     tenant_due: float = 0.0  # On its tenant's clock, if it has a tenant.
 
 
+class Booking(NamedTuple):
+    """What admission expects of a chat."""
+
+    delay_s: float = 0.0  # By the load.
+    spare_s: float = 0.0  # What an idle fleet would leave of its time.
+
+
 class GuessRecord:
     """How a drafter's guesses have turned out, against the chances that it gave them."""
 
@@ -125,7 +132,7 @@ class Chat:
         self.unheard_since: float | None = None
 
         self.status = Status.OUTSIDE
-        self.turn = Turn()
+        self.turn, self.booking = Turn(), Booking()
         self.new_tokens = 0  # Those that had no KV when it joined its queue, or was let in.
         self.is_quick = False  # Its prompt is so small that its rows go to devices as a reply's.
         self.cached_tokens = 0

@@ -43,9 +43,11 @@ class Rules:
     )
     harmless_delay: float = 0.1  # and this share of its deadline in any case.
     wasting_share: float = 1 / 3  # Once so many replies miss their deadlines, a new chat's reply counts too,
+    full_load: float = 0.8  # or the fleet is so full and so many new ones would,
+    similar_deadlines: float = 2.0  # for deadlines of up to so many times theirs,
     refusing_share: float = 0.05  # for as long as so many chats are refused.
-    caution_step: float = 0.03  # Meanwhile each miss makes it book so much less,
-    missed_share: float = 0.1  # and each other end takes back this share of that,
+    caution_step: float = 0.05  # Each chat that is later than was guessed makes it book so much less then,
+    missed_share: float = 0.2  # and each other takes back this share of that,
     most_caution: float = 3.0  # within this factor.
     lost_share: float = 0.5  # A miss counts only if the load took this share of the chat's time.
     idle_flight_decodes: float = 1.5  # A prompt's pass on an idle fleet, with its checks.

@@ -107,7 +107,9 @@ class Admission:
         ahead = queue.tokens_ahead(chat.turn.due)
         wait_s = self._time_s(queue, ahead) if queue.is_held else self._least_time_s(queue, ahead)
         own_tokens = chat.sequence.known - awaited.end if awaited else queue.unshared_tokens(chat)
-        outlook = self._outlook(chat, wait_s, own_tokens)
+        outlook = self._outlook(chat, wait_s, own_tokens, now)
+        is_full = self._budget.load > self._rules.full_load and self.running > self._rules.few_chats
+        self.deadlines.on_new(chat, outlook, is_full, now)
         excess_s = self.deadlines.excess_s(chat, outlook, self._rules.booked_slack, now)
         if is_new:
             excess_s = max(excess_s, wait_s - self._rules.longest_wait_s)
@@ -194,6 +196,7 @@ class Admission:
     def review(self, elapsed_s: float, now: float) -> None:
         self._kept = {key: kept for key, kept in self._kept.items() if kept[0] >= now}
         self.lacks_memory = any(queue.lacks_memory for queue in self._chats_queues())
+        self._budget.most_saved_tokens = self._tokens_to_save()
         stale_at, self._left_pages = now - self._rules.notice_period_s, self._rules.turn_pages
         for queue in self._every_queue():
             queue.review(elapsed_s, self._budget.allowances[queue.kind].most_flying_tokens)
@@ -259,8 +262,21 @@ class Admission:
         return False
 
     def _is_owed(self, queue: WaitingQueue) -> bool:
-        """Batch work has a small share however full the fleet is."""
-        return queue.kind is Kind.BATCH and self._budget.owed_batch_tokens >= 1
+        """Batch work has a small share however full the fleet is. Savings are spent a pass at a time."""
+        is_waiting = self._has_savings and queue.flying_tokens > 0
+        return queue.kind is Kind.BATCH and self._budget.owed_batch_tokens >= 1 and not is_waiting
+
+    @property
+    def _has_savings(self) -> bool:
+        return self._budget.owed_batch_tokens > self._rules.chunk_tokens
+
+    def _tokens_to_save(self) -> float:
+        """A large line would hold its memory for hours at its share's pace. So it saves up, and then runs."""
+        if not self._batch:
+            firsts = [batch.waiting[0] for _, _, batch in self._queues.values() if batch.waiting]
+            return max(map(self._price, firsts), default=0)
+        saved_tokens = max(self._budget.owed_batch_tokens - self._rules.chunk_tokens, 0)
+        return saved_tokens * (len(self._batch) == 1)
 
     def _next_to_prefill(self, queue: WaitingQueue, now: float) -> Chat | None:
         """A long prompt that waits for the trunk is not passed, since that would not be any quicker."""
@@ -315,13 +331,13 @@ class Admission:
         """At its turn. Others may have passed it, or the fleet may have slowed."""
         if chat.ends_at == math.inf or chat.has_started or chat.is_under_way:
             return None
-        outlook = self._outlook(chat, 0.0, chat.uncomputed_tokens)
+        outlook = self._outlook(chat, 0.0, chat.uncomputed_tokens, now)
         excess_s = self.deadlines.excess_s(chat, outlook, 1.0, now)
         return self._refuse_if_late(excess_s, outlook)
 
-    def _outlook(self, chat: Chat, wait_s: float, own_tokens: int) -> Outlook:
+    def _outlook(self, chat: Chat, wait_s: float, own_tokens: int, now: float) -> Outlook:
         queue, headroom, fleet = self._queue(chat), self.headroom, self._budget.fleet
-        flight_s = max(queue.pace.flight_s(queue.flying_tokens), queue.flying_tokens * self._fleets_token_s)
+        flight_s = max(queue.flight_s(now), queue.flying_tokens * self._fleets_token_s)
         prompt_s = self._least_time_s(queue, own_tokens) + fleet.layers * fleet.row_s
         gap_s = headroom.gap_with_s(self.running + 1)
         return Outlook(wait_s, max(flight_s - self._idle_flight_s, 0.0), prompt_s, gap_s, headroom.idle_gap_s)
@@ -364,8 +380,13 @@ class Admission:
 
     def _is_due_line(self, chat: Chat) -> bool:
         """Batch work is owed all that it can be, and has no line to spend it on."""
-        is_owed = self._budget.owed_batch_tokens >= self._rules.chunk_tokens
-        return is_owed and not self._batch and chat.request.is_batch and self._is_small(chat)
+        if self._batch or not chat.request.is_batch:
+            return False
+        return self._budget.owed_batch_tokens >= self._rules.chunk_tokens + self._price(chat)
+
+    def _price(self, line: Chat) -> int:
+        """What it must have saved before chats make room for it."""
+        return 0 if self._is_small(line) else self._tokens_to_promise(line)
 
     def _due_line_without_memory(self) -> Chat | None:
         lines = (batch.waiting[0] for _, _, batch in self._queues.values() if batch.first_needs_memory)
@@ -417,9 +438,11 @@ class Admission:
         return True
 
     def _is_last_line_kept(self, chat: Chat) -> bool:
-        """From a new chat, while others run whose ends will make room for that."""
-        is_last = len(self._batch) == 1 and self._is_small(next(iter(self._batch)))
-        return is_last and bool(self._running) and not chat.is_under_way
+        """From a new chat, while its own savings or other chats' ends will soon make room for that."""
+        if len(self._batch) != 1 or chat.is_under_way:
+            return False
+        (line,) = self._batch
+        return (self._has_savings and not line.waiting_for) or (self._is_small(line) and bool(self._running))
 
     def _preempt(self) -> bool:
         """The newest batch work waits again. Its checked tokens stay, and its KV if there is room."""

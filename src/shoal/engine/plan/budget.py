@@ -70,10 +70,12 @@ class Budget:
         self.fleet = FleetUnits()
         self.allowances = {kind: Allowance(rules) for kind in Kind}
         self.owed_batch_tokens = 0.0  # What is left of its share of replies' tokens.
+        self.most_saved_tokens = 0.0  # That is at most a pass, and so many more while a large line saves up.
         self.replies_per_s = 0.0  # Their passes.
         self.replies_share = 1.0  # Of the rows that all engines have lately sent.
         self.drafts_a_pass = float(rules.most_drafts)
         self.slowdown = 0.0  # Its replies' time at a layer, over an idle fleet's. 0 without replies.
+        self.load = 0.0  # The fleet's, by its reports or by all engines' replies.
         self._held_reviews = 0  # Through so many in a row, prompts have waited for it here,
         self.held_s = 0.0  # and each for about so long, at the engines that hold any.
         self._rules = rules
@@ -147,7 +149,7 @@ class Budget:
         sharers = 1 + sum(other.batch_chats > 0 for other in others)
         self._owed_batch_per_s = self._rules.batch_of_replies * replies_per_s / sharers
         owed_tokens = self.owed_batch_tokens + self._owed_batch_per_s * elapsed_s
-        self.owed_batch_tokens = min(owed_tokens, self._rules.chunk_tokens)
+        self.owed_batch_tokens = min(owed_tokens, self._rules.chunk_tokens + self.most_saved_tokens)
 
     def _spare(self, usage: Usage, others: Collection[Load], elapsed_s: float) -> dict[Kind, float]:
         """By what share of the fleet each kind may grow here. Below 0, it must shrink."""
@@ -159,7 +161,7 @@ class Budget:
         # Dispatchers can't see devices that share cores with each other or the trunk. Only replies show that.
         slowdowns = [each for each in (self.slowdown, *(other.of_idle for other in others)) if each]
         slowdown = fmean(slowdowns or [0.0])
-        load = max(self.fleet.load, slowdown / rules.full_slowdown)
+        load = self.load = max(self.fleet.load, slowdown / rules.full_slowdown)
         self._crowd.review(usage.chats, usage.replies, slowdown, elapsed_s)
         self._is_beside_replies = bool(slowdowns)
         long_ceiling, long_growth, sharers = rules.long_ceilings[-1], 1.0, 1 + holding

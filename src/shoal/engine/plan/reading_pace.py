@@ -28,7 +28,7 @@ class Mean:
 class ReadingPace:
     def __init__(self) -> None:
         self._usual, self._latest = Mean(REMEMBERED_S), Mean(FRESH_S)
-        self._whole = Mean(FRESH_S)  # It counts all time with any work as busy.
+        self._whole = Mean(FRESH_S)  # Of settled tokens. It counts all time with any work as busy.
         self._held_s = self._stood_s = 0.0  # Since it last moved: for memory or room, and for the fleet.
         self._pass_tokens = 0  # Of its last.
         self._has_moved = False  # Since the last review.
@@ -49,11 +49,12 @@ class ReadingPace:
 
     def on_fed(self, tokens: int) -> None:
         self._pass_tokens, self._has_moved = tokens, True
-        for mean in self._usual, self._latest, self._whole:
+        for mean in self._usual, self._latest:
             mean.add_tokens(tokens)
 
-    def on_settled(self) -> None:
+    def on_settled(self, tokens: int) -> None:
         self._has_moved = True
+        self._whole.add_tokens(tokens)
 
     def on_slice_missing(self) -> None:
         self._held_s = self._stood_s = 0.0

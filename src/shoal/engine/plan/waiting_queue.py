@@ -73,6 +73,11 @@ class WaitingQueue:
         """Of the prompts that go as replies, and are not yet read."""
         return sum(chat.new_tokens for chat in {*self.flying, *self.unfed} if chat.is_quick)
 
+    def flight_s(self, now: float) -> float:
+        """Of a pass that started now. Few have settled when a burst is young, so its age bounds that."""
+        oldest_s = now - min((chat.came_at for chat in self.flying), default=now)
+        return min(self.pace.flight_s(self.flying_tokens), 2 * oldest_s)
+
     def next_dues(self, request: Start, tokens: int) -> tuple[float, float]:
         """On the queue's clock, and on its tenant's."""
         start = self._clock.free_at(request.in_queue_as)
@@ -140,7 +145,7 @@ class WaitingQueue:
         is_prefilling = chat.status is Status.RUNNING and chat.sequence.settled < chat.feed_until
         flying = min(chat.fed, chat.feed_until) - chat.sequence.settled if is_prefilling else 0
         if chat.status is Status.RUNNING and flying < self.flying.get(chat, 0):
-            self.pace.on_settled()
+            self.pace.on_settled(self.flying[chat] - flying)
         self.flying_tokens += flying - self.flying.pop(chat, 0)
         if flying:
             self.flying[chat] = flying
