@@ -13,11 +13,12 @@ from msgspec.structs import replace
 
 from benchmarks.cluster.limits_trial import CALM_LOAD, now
 from shoal.deploy.local import wait_for_status
+from shoal.lab.bench.observer import fetch
 from shoal.lab.load.batches import play_batch
 from shoal.lab.scenario import Batch, LogNormal, Outage, Slow
 from shoal.model.trunk.shares import BATCH, LONG, SHARES
 
-FULL_LOAD, QUICK_S = 0.9, 1.0
+FULL_LOAD, QUICK_S, TEMPLATE_TOKENS = 0.9, 1.0, 2
 EVENTS = [Slow(at_s=65, for_s=10, factor=8), Outage(at_s=105, for_s=10, share=0.5)]
 
 
@@ -130,25 +131,29 @@ async def shares(trial):
     """Replies ask for half of the fleet, and each other kind for more than all of it."""
     trial.load, run, tokens_per_s = 0, trial.ready.run, trial.best_per_s * sum(trial.lengths)
     short, long, line = 100, 600, LogNormal(8, 8)
-    batch = Batch(
-        at_s=trial.clock.now_s() + 15, lines=1000, prompt_tokens=line, reply_tokens=line, temperature=1
-    )
+    batch = Batch(at_s=trial.clock.now_s(), lines=2000, prompt_tokens=line, reply_tokens=line, temperature=1)
+
+    async def lines_done():
+        return (await fetch(f"{run.urls[0]}/v1/batches", 30))["data"][0]["request_counts"]["completed"]
+
     async with (
         trial.clients(tokens_per_s / 2 * trial.gap_s, 8, 300, ramp_s=5),
         trial.clients(8 * tokens_per_s / short, short, 1, ramp_s=5),
         trial.clients(8 * tokens_per_s / long, long, 1, ramp_s=5),
     ):
-        until = replace(run.scenario, duration_s=batch.at_s + 35, events=[])
+        until = replace(run.scenario, duration_s=batch.at_s + 55, events=[])
         playing = asyncio.create_task(play_batch(until, batch, run.urls, trial.clock))
-        await trial.clock.sleep_until(batch.at_s)
-        span = await trial.span(35)
+        await asyncio.sleep(18)
+        before, span = await lines_done(), await trial.span(35)
+        lines = await lines_done() - before
+    await playing
     read = [len(each.conversation.turns[0].prompt.split()) for each in trial.done(span)]
-    replied, (tally, _) = trial.heard_per_s(span) * 35 - len(read), await playing
+    replied = trial.heard_per_s(span) * 35 - len(read)
     found = {
         "replies": replied / 35 / tokens_per_s,
         "short": short * read.count(short) / 35 / tokens_per_s,
         "long:short": long * read.count(long) / (short * read.count(short) or 1),
-        "batch%": 100 * 2 * tally.tokens / replied,
+        "batch%": 100 * lines * (2 * line.median + TEMPLATE_TOKENS) / replied,
     }
     is_met = found["long:short"] >= SHARES[LONG] and found["batch%"] >= 100 * SHARES[BATCH]
     return found | trial.accounts(span), is_met and found["short"] > 0

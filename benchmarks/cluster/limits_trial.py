@@ -102,7 +102,7 @@ class Trial:
         return heard / (span[1] - span[0])
 
     def accounts(self, span):
-        """Shares of its cores: all that are busy, and those that take requests. And of the fullest uplinks."""
+        """The busy share of its cores, that of fronts, store and clients, and that of the fullest uplinks."""
         names = {"cpu": "cpu", "door": "door", "up": "chats_fullest_layer_share"}
         return {
             short: fmean([value for at, value in self.readings[name] if span[0] <= at < span[1]] or [0])

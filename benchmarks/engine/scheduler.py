@@ -48,6 +48,7 @@ from tests.engine.hosting import Link, step
 
 LINK_S = 0.0002  # Each way, between the engine and the dispatcher.
 LONG_PROMPT_TOKENS = 1000
+GAUGES = "fullness", "busy", "queue_ms", "drafts", "short_read_per_s", "long_read_per_s"
 
 
 class Player:
@@ -62,6 +63,7 @@ class Player:
         self.work_tokens = []  # At each tick of the timed part.
         self._arrivals = {}  # By bundle, when one that is held up reaches the dispatcher.
         self.engine = Engine(1 << 40, rules, self if scenario.drafts else None)
+        self._budget = self.engine._chats.scheduler.budget
         self.engine.add_version(idle_version(self.layers))
         self.engine.follow({""}, [Cell(at, ("d",)) for at in range(self.layers)], self.layers, 0.0)
         self._attach("d", world)
@@ -137,7 +139,8 @@ class Player:
                 each.backlog_s += float(rows) / cell.rows_per_s
             if self.world.now > self.zero:
                 drafts = self.engine.metrics()["drafts_a_pass"]
-                self.gauges.append((cell.fullness, cell.busy, 1000 * cell.queue_s, drafts))
+                short, long, _ = (each.spent_per_s * self.layers for each in self._budget.allowances.values())
+                self.gauges.append((cell.fullness, cell.busy, 1000 * cell.queue_s, drafts, short, long))
         take([message], self.world.now)
         self.step_at(self.world.now)
 
@@ -192,7 +195,7 @@ def figures(player):
         "first_long_p99_s": np.quantile(firsts[False] or [0], 0.99),
         "long_unbegun_of": [long.count(1), len(long)],
         "refusals": player.engine.metrics()["refusals_total"],
-        **dict(zip(("fullness", "busy", "queue_ms", "drafts"), np.mean(player.gauges, 0), strict=True)),
+        **dict(zip(GAUGES, np.mean(player.gauges, 0), strict=True)),
     }
     return {name: np.round(value, 3).tolist() for name, value in found.items()}
 

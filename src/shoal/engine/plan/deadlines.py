@@ -29,9 +29,7 @@ class Deadlines:
         self._ends = self._misses = self._refusals = 0.0  # The same, with a shorter memory.
         # The guesses count for deadlines up to this long, which are missed or would be if none were refused.
         self._wasted_s = 0.0
-        self._doomed_s = deque(
-            [0.0] * rules.few_chats, rules.few_chats
-        )  # What each latest chat says of that.
+        self._doomed_s = deque([0.0] * rules.few_chats, rules.few_chats)  # As each of the latest says.
         self._caution = 1.0  # Most chats' delays have stayed within so many times their guesses.
         self._work_tokens, self._stood_s = 0, 0.0
 
