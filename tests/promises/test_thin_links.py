@@ -136,3 +136,20 @@ def test_a_link_without_work_is_not_blamed_for_late_echoes(apart, caplog):
     delay(apart.station, 0.1).delays_all = True
     apart.run(5)
     assert "is avoided" not in caplog.text
+
+
+def test_a_starved_primarys_long_stalls_are_not_charged_to_its_standby(apart):
+    """The standby answers what stood at the primary, and the primary only what came between its stalls."""
+
+    def stall():
+        apart.station.pause()
+        apart.after(0.6, apart.station.wake)
+        apart.after(0.8, stall)
+
+    answers(apart, 1)
+    stall()
+    answers(apart, 3)
+    apart.station.dispatcher.load.starvation.grade = 2
+    answers(apart, 2)
+    primary, standby, _ = answers(apart, 8)
+    assert primary < standby / 50

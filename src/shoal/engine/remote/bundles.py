@@ -82,6 +82,8 @@ class Bundles:
                     if message.checked:
                         self._judge(bundle, peer, message.totals == bundle.unchecked, now)
                     continue
+                # A bundle that went to a second dispatcher took so long because of the first.
+                timed = bundle.peers[0] if len(bundle.peers) > 1 else peer
                 if message.checked:
                     self._close(bundle, peer)
                 else:
@@ -96,7 +98,7 @@ class Bundles:
                     took_s, pass_.answered_at = now - bundle.sent_at, now
                     self.reply_bundles += 1
                     self.away_s += took_s
-                    peer.took_s[bundle.cell].append(took_s)
+                    timed.took_s[bundle.cell].append(took_s)
                     count = min(self._layer_bundles[bundle.layer] + 1, LEAST_SAMPLES)
                     self._layer_bundles[bundle.layer] = count
                     self.layer_s[bundle.layer] += (took_s - self.layer_s[bundle.layer]) / count
