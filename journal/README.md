@@ -73,7 +73,7 @@ The **main job** is to stream exact replies to 5,000 chats from 40,000 devices, 
 
 - [The engine as one step](engine.md), and [what a row costs it](engine-cost.md)
 - [One throttle on prompts](prompt-window.md)
-- [Admission judges by what users get](admission-by-outcome.md)
+- [Admission judges by what users get](admission-by-outcome.md), and [the sweep at the limits](the-sweep-at-the-limits.md)
 - [Prompts in a deep model](prompts-in-a-deep-model.md)
 - [One scheduler, and one draft a pass](one-scheduler.md)
 - [One budget, and a class for batch work](one-budget.md)

@@ -9,12 +9,10 @@ from functools import partial
 from statistics import fmean, median
 
 import psutil
-from msgspec.structs import replace
 
 from benchmarks.cluster.limits_trial import CALM_LOAD, now
 from shoal.deploy.local import wait_for_status
-from shoal.lab.bench.observer import fetch
-from shoal.lab.load.batches import play_batch
+from shoal.lab.load.batches import Api, draw_lines, submit
 from shoal.lab.scenario import Batch, LogNormal, Outage, Slow
 from shoal.model.trunk.shares import BATCH, LONG, SHARES
 
@@ -131,22 +129,23 @@ async def shares(trial):
     """Replies ask for half of the fleet, and each other kind for more than all of it."""
     trial.load, run, tokens_per_s = 0, trial.ready.run, trial.best_per_s * sum(trial.lengths)
     short, long, line = 100, 600, LogNormal(8, 8)
-    batch = Batch(at_s=trial.clock.now_s(), lines=2000, prompt_tokens=line, reply_tokens=line, temperature=1)
+    batch = Batch(at_s=0, lines=2000, prompt_tokens=line, reply_tokens=line, temperature=1)
+
+    api = Api(trial.http, run.urls)
+    path = f"batches/{(await submit(api, draw_lines(run.scenario, batch)))['id']}"
 
     async def lines_done():
-        return (await fetch(f"{run.urls[0]}/v1/batches", 30))["data"][0]["request_counts"]["completed"]
+        return (await api.json("GET", path))["request_counts"]["completed"]
 
     async with (
         trial.clients(tokens_per_s / 2 * trial.gap_s, 8, 300, ramp_s=5),
         trial.clients(8 * tokens_per_s / short, short, 1, ramp_s=5),
         trial.clients(8 * tokens_per_s / long, long, 1, ramp_s=5),
     ):
-        until = replace(run.scenario, duration_s=batch.at_s + 55, events=[])
-        playing = asyncio.create_task(play_batch(until, batch, run.urls, trial.clock))
         await asyncio.sleep(18)
         before, span = await lines_done(), await trial.span(35)
         lines = await lines_done() - before
-    await playing
+    await api.call("POST", f"{path}/cancel")
     read = [len(each.conversation.turns[0].prompt.split()) for each in trial.done(span)]
     replied = trial.heard_per_s(span) * 35 - len(read)
     found = {

@@ -50,7 +50,7 @@ class Trial:
         self.requests, self.readings = [], defaultdict(list)
         self.best_per_s = self.deadline_s = self.gap_s = self.calm_s = 0.0
         self.load, self.insists = 0.0, False  # Of the requests that keep coming.
-        self._http, self._client = http, Client(http, ready.run.urls)
+        self.http, self._client = http, Client(http, ready.run.urls)
 
     async def calibrate(self):
         """The best rate is that of twice as many patient clients as the reported capacity could serve."""
@@ -178,7 +178,7 @@ class Trial:
         self._start(Meter(self.ready.run.plan).run(self.clock, self))
         for url in itertools.cycle(self.ready.run.urls):
             with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                async with asyncio.timeout(2), self._http.get(f"{url}/metrics") as reply:
+                async with asyncio.timeout(2), self.http.get(f"{url}/metrics") as reply:
                     for family in text_string_to_metric_families(await reply.text()):
                         for name, _, value, *_ in family.samples:
                             self.readings[name.removeprefix("shoal_")].append((now(), value))

@@ -293,6 +293,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After an outage, an idle fleet refused prompts](a-past-outage-refused-prompts.md)
 - [A slow spell that was over refused requests for ever](a-past-slow-spell-refused-for-ever.md)
 - [A warm cache stopped all batch work](a-warm-cache-stopped-all-batch-work.md)
+- [A large line waited for as long as chats did](a-large-line-waited-for-ever.md)
+- [An overload was seen a whole deadline late](an-overload-was-seen-a-deadline-late.md)
 - [An overloaded fleet read prompts and finished none](overload-wasted-all-work.md)
 - [Many questions about one document froze an engine](questions-on-one-document-froze-an-engine.md)
 - [Replies with `logprobs` froze the engine that took them over](scored-replies-froze-their-next-engine.md)
@@ -332,6 +334,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Slow calls put a fleet on probation](slow-calls-put-a-fleet-on-probation.md)
 - [Work that was sent again lost its rank](work-sent-again-lost-its-rank.md)
 - [A dispatcher stayed avoided long after its starvation](a-starved-dispatcher-stayed-avoided.md)
+- [A primary's stalls were charged to its standby](stalls-were-charged-to-the-standby.md)
 - [A dispatcher's long turns fed themselves](a-dispatchers-long-turns-fed-themselves.md)
 - [A dispatcher with a full core placed too few replies](a-full-core-placed-too-few-replies.md)
 - [Slow devices hid a dispatcher's strain](slow-devices-hid-a-dispatchers-strain.md)

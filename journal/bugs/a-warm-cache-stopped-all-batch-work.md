@@ -11,8 +11,8 @@
 The same mistake was one step further on. While chats queued for memory, no line was let in, and each new chat preempted any that ran.
 Now, once the batch is owed a whole pass and has no line, new chats wait until its first line fits. They don't preempt the last line while other chats run.
 
-**Tests.** The last two in `tests/engine/test_shares.py`. The tester's three lines now took 1 s.
+**Tests.** `test_batch_work_goes_on_while_recent_conversations_fill_the_cache` and the next. The tester's three lines now took 1 s.
 
 **Cost.** Batch work can take one line's memory from cached conversations, or from waiting chats.
 
-**What is left.** A line that needs over a quarter of an engine's memory still waits for as long as chats queue for memory there. It would otherwise halve the chats for hours, at a fiftieth of their pace.
+**What was left,** [and is now fixed](a-large-line-waited-for-ever.md). A line that needs over a quarter of an engine's memory still waited for as long as chats queued for memory there. It would otherwise halve the chats for hours, at a fiftieth of their pace.

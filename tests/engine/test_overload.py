@@ -1,10 +1,12 @@
 """Past its limits an engine refuses early, keeps its pace, and recovers at once."""
 
 from itertools import pairwise
+from unittest.mock import Mock
 
 import pytest
 
-from shoal.engine.rules import TICK_S
+from shoal.engine.plan.deadlines import Deadlines, Outlook
+from shoal.engine.rules import TICK_S, Rules
 from shoal.wire.row_messages import Rows
 from tests.engine.fleet import TURN_S, Fleet
 from tests.engine.test_admission import LONG, ask, narrow_fleet, run_out
@@ -249,3 +251,20 @@ def test_an_outage_does_not_count_as_a_slow_pace_of_reading(rest_s):
     burst = [ask(fleet, LONG, 30.0) for _ in range(15)]
     assert not any(reply.failure for reply in burst)
     run_out(fleet, burst)
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_margin_from_a_slow_spell_does_not_last_by_its_own_refusals(is_full):
+    """Half of the chats would lose under a tenth of their time, and the others 0.4 of it."""
+    deadlines, refused = Deadlines(Rules()), []
+    deadlines._wasted_s, deadlines._caution = 100.0, Rules().most_caution
+    for number in range(200):
+        now, delay_s = number / 20, (4.0, 0.5)[number % 2]
+        chat = Mock(came_at=now, ends_at=now + 10, waiting_for="", sampled_all=True, most_tokens=1)
+        chat.request.max_tokens = chat.token_buffer.checked = chat.token_buffer.sampled = 1
+        outlook = Outlook(0.0, delay_s, 0.0, 0.0, 0.0)
+        deadlines.on_new(chat, outlook, is_full, now)
+        refused.append(deadlines.excess_s(chat, outlook, Rules().booked_slack, now) > 0)
+        deadlines.on_refused() if refused[-1] else deadlines.on_end(chat, 0.0, 0.0, now + delay_s)
+        deadlines.review(0, number + 1, 0.05)
+    assert refused[0] and refused[2] and not any(refused[100:])

@@ -1,4 +1,4 @@
-"""A reply's length counts at admission only once chats have missed their deadlines."""
+"""At eight times the capacity, too many chats are let in before the fleet's load shows."""
 
 import pytest
 

@@ -31,6 +31,7 @@ class Deadlines:
         self._wasted_s = 0.0
         self._doomed_s = deque([0.0] * rules.few_chats, rules.few_chats)  # As each of the latest says.
         self._caution = 1.0  # Most chats' delays have stayed within so many times their guesses.
+        self._is_full = False  # When the last one came.
         self._work_tokens, self._stood_s = 0, 0.0
 
     def review(self, reply_tokens: int, work_tokens: int, elapsed_s: float) -> None:
@@ -45,6 +46,8 @@ class Deadlines:
             left * self._misses,
             left * self._refusals,
         )
+        if not self._is_full:
+            self._caution **= left
         is_missing = self._misses > rules.wasting_share * max(self._ends, rules.few_chats)
         is_refusing = self._refusals > rules.refusing_share * max(self._ends, rules.few_chats)
         if is_missing:
@@ -57,6 +60,7 @@ class Deadlines:
         rules, chat.booking = self._rules, self._guess(chat, outlook, now)
         is_doomed = self._excess_s(chat, chat.booking, rules.booked_slack / self._caution) > 0
         self._doomed_s.append(rules.similar_deadlines * _timeout_s(chat) if is_doomed else 0.0)
+        self._is_full = is_full
         if is_full:
             agreed_s = sorted(self._doomed_s, reverse=True)[int(rules.wasting_share * rules.few_chats)]
             self._wasted_s = max(self._wasted_s, agreed_s)
@@ -93,13 +97,12 @@ class Deadlines:
         return Booking(delay_s + outlook.flight_s, spare_s)
 
     def _learn(self, chat: Chat, is_due: bool, now: float) -> None:
-        """From a chat that some caution would have refused. A miss that it foresaw does not raise it."""
+        """Only a chat that more caution would have refused can raise it. Any that ends in time lowers it."""
         rules, (delay_s, spare_s) = self._rules, chat.booking
-        if self._excess_s(chat, chat.booking, rules.booked_slack / rules.most_caution) <= 0:
-            return
-        if spare_s - (chat.ends_at - now) > max(self._caution * delay_s, rules.lost_share * spare_s):
+        is_late = spare_s - (chat.ends_at - now) > max(self._caution * delay_s, rules.lost_share * spare_s)
+        if is_late and self._excess_s(chat, chat.booking, rules.booked_slack / rules.most_caution) > 0:
             self._caution = min(self._caution * (1 + rules.caution_step), rules.most_caution)
-        elif not is_due:
+        elif not (is_late or is_due):
             self._caution = max(self._caution / (1 + rules.caution_step * rules.missed_share), 1.0)
 
     def _has_load_made_late(self, chat: Chat, idle_prompt_s: float, idle_gap_s: float) -> bool:

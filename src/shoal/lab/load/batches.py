@@ -24,7 +24,7 @@ POLL_S, CALL_S = 1.0, 10.0
 CLOSING_S = 60.0  # After the run's end, for cancelling what is left and fetching the results.
 
 
-class _Api:
+class Api:
     def __init__(self, http: aiohttp.ClientSession, urls: list[str]) -> None:
         self._http, self._urls = http, itertools.cycle(urls)
 
@@ -48,15 +48,15 @@ async def play_batch(
     scenario: Scenario, batch: Batch, urls: list[str], clock: Clock
 ) -> tuple[BatchTally, list[Conversation]]:
     """What has not ended when the run does is cancelled."""
-    conversations, tally = _draw(scenario, batch), BatchTally(failed=batch.lines)
+    conversations, tally = draw_lines(scenario, batch), BatchTally(failed=batch.lines)
     await clock.sleep_until(batch.at_s)
     try:
         async with (
             aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=trusted())) as http,
             asyncio.timeout(scenario.duration_s + CLOSING_S - clock.now_s()),
         ):
-            api = _Api(http, urls)
-            state = await _submit(api, conversations)
+            api = Api(http, urls)
+            state = await submit(api, conversations)
             while state["status"] in ("in_progress", "cancelling"):
                 await asyncio.sleep(POLL_S)
                 if clock.now_s() >= scenario.duration_s:
@@ -71,7 +71,7 @@ async def play_batch(
     return tally, [each for each in conversations if each.turns[0].streams]
 
 
-def _draw(scenario: Scenario, batch: Batch) -> list[Conversation]:
+def draw_lines(scenario: Scenario, batch: Batch) -> list[Conversation]:
     rng, words = scenario.stream("batch"), toy_words()
 
     def turn(number: int) -> Turn:
@@ -81,7 +81,7 @@ def _draw(scenario: Scenario, batch: Batch) -> list[Conversation]:
     return [Conversation("", batch.temperature, [turn(number)]) for number in range(batch.lines)]
 
 
-async def _submit(api: _Api, conversations: list[Conversation]) -> Any:
+async def submit(api: Api, conversations: list[Conversation]) -> Any:
     lines = ({"custom_id": each.turns[0].request_id, "body": each.body(0)} for each in conversations)
     content = msgspec.json.Encoder().encode_lines(lines)
 
