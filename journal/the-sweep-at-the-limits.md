@@ -43,10 +43,10 @@ The host disturbed the overloads and shares of 1001 to 1005, whose cores waited 
 
 | Target | Verdict | Accounts |
 | --- | --- | --- |
-| 0.8 of the best rate | **Missed** in 23 of 33 | The one fleet that its uplinks limit met it at every load. On the others the six cores were 76 to 97% busy. Fronts, store and clients took 21 to 30% of them at the best rate, and 30 to 51% at ten times that, while the uplinks fell to 17 to 61%. So refusals take the cores that the work had. That does not explain twice the load, where the margin is the suspect |
+| 0.8 of the best rate | **Missed** in 24 of 33 | The one fleet that its uplinks limit met it at every load. On the others the six cores were 76 to 97% busy. Fronts, store and clients took 21 to 30% of them at the best rate, and 30 to 51% at ten times that, while the uplinks fell to 17 to 61%. So refusals take the cores that the work had. That does not explain twice the load, where the margin is the suspect |
 | Nine in ten failures are quick 429s | Met in 32 of 33 | 1007 at twice its rate had 0.79, and a third of its chats were late. Not traced |
-| No standstill of ten gaps | **Missed** on six of ten, and with real bytes | It is the one worst gap among hundreds of replies or more, and devices' slow calls take 0.5 to 3 s. We did not trace those gaps |
-| As before within 10 s | **Missed** on eight of ten | The failures are the stuck margin's, by a test of it. Requests were at most 1.33 times as slow |
+| No standstill of ten gaps | **Missed** on five of ten, and with real bytes. A sixth was at ten | It is the one worst gap among hundreds of replies or more, and devices' slow calls take 0.5 to 3 s. We did not trace those gaps |
+| As before within 10 s | **Missed** on eight of ten | We infer that most failures are the stuck margin's. Requests were at most 1.33 times as slow |
 | The median chat pauses under 3 s | Met | The worst paused 2.7 s for a dispatcher, and 7 s for a coordinator. With one of three coordinators gone, 0.51 to 1.2 of the work went on |
 | Under 1% on probation | Met | None ever was |
 | 0.8 of the work beside a thin link or a starved core | Met in 20 of 22 | A thin link left 0.73 and 0.79 twice, with cores 73 and 85% busy. The same measure reads up to 1.37 elsewhere, so 15 s is short. Not traced |
