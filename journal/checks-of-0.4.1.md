@@ -141,6 +141,7 @@ Each had under half an hour. The fixes of their finds have had no tester, but th
 | Fleets | 2 | Not known | [A like name](bugs/a-like-name-gave-a-retry-409.md) |
 
 They also read the changed tests, with the earlier edits to those of carriers, porters and names. `repair/test_credit` no longer lost the head or a run for good, and three new tests of withdrawals had been cut to half of their cases. Both are put back. `test_chat` no longer wants `**34, PIN 12**` as written, since that is CommonMark's bold. `test_transfer`'s slow line is weaker by itself, and the new test that makes up for it has only the cache in memory.
+Four tests of fleets are a little weaker: `test_moving_jobs` can pass without a move, the third member's starts no cluster, a card's context is tested without its round, and a closed fleet's begun job may have no keeper while it is stalled.
 
 ### Their leads
 
@@ -150,4 +151,6 @@ They also read the changed tests, with the earlier edits to those of carriers, p
 - In one run with members, use was 105 and 15 tokens below the replies' totals. A like gap matched batch lines without `cached_tokens`.
 - With Granite, a tool's limits may displace the template's words on how to call, if there is no system message.
 - A connection that is reset may count as the third loss that gives 422 `engines_lost`.
+- A fleet whose engine crashes again and again may never count as stalled. The script for a fleet without a front failed once after its fix, at a load of 100, and passed twice.
+- After an upgrade, one closed id got 200 while its device hung, and use was 414 against 447. Its short reply was probably stored already. The logs are gone, and longer replies did not repeat it.
 - Runs and batches of 0.4.0 have no twin until a fold touches them. What twins cost at full size is not measured.

@@ -60,5 +60,5 @@ It fails without both kinds. It judges no deadline, since it shares its cores, a
 ## On eight cores
 
 CI now has eight cores, so the lanes run in turn, each test with as many cores as before. In the first such run, other work kept the load at 40 to 120 and the host withheld up to a third of the CPU.
-The `alone` lane took 19 minutes, and the plain one 33. [One test failed](bugs/the-emulator-was-the-busiest.md), by its own set-up.
+The `alone` lane took 19 minutes, the plain one 33, and the `cluster` lane 38. [One test failed](bugs/the-emulator-was-the-busiest.md), by its own set-up.
 Running two lanes together would save perhaps ten minutes, but clusters would starve the plain tests, as above. The limit of 90 minutes does not call for that.
