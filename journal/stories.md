@@ -36,13 +36,15 @@ In one crowded run the bound lay 6 to 15% above the chats' charges, since use is
 
 ## What it found
 
-Three faults, none of them a loss or a wrong answer:
+Four faults, none of them a loss or a wrong answer:
 
+- In one run of three, an open coordinator gave 404 to two closed requests for a model that the closed fleet had. That keeps the story of fleets out of CI.
 - A closed account that asked a closed coordinator for an open fleet's model got 503 for ever, and not 404. `seen: refused` accepts a 503, since an outage can give one.
 - A coordinator that had changed its fleet logged twelve warnings a second for two minutes, with a false cause.
 - A repair found no damage in a store that had lost its WAL together with its count of commits, and that its coordinator refused.
 
 ## Runs
 
-All were beside a whole test suite that had priority, at load averages of 40 to 120 on eight cores. So their times say little, and none has been measured on a quiet machine.
+The first were beside a whole test suite that had priority, at load averages of 40 to 120 on eight cores.
 The first with three members took 25 minutes, and hit the test's limit in its last step. Its record passed, with 1,666 retries of kept ids.
+On a nearly quiet machine the tests took 70 and 77 s with SQLite, 144 s with three members, and 83 and 85 s for fleets. No story has been tried on 0.4.0 alone.
