@@ -38,7 +38,7 @@ In one crowded run the bound lay 6 to 15% above the chats' charges, since use is
 
 Four faults, none of them a loss or a wrong answer:
 
-- In one run of three, an open coordinator gave 404 to two closed requests for a model that the closed fleet had. That keeps the story of fleets out of CI.
+- In one run of three, an open coordinator gave 404 to two closed requests for a model that the closed fleet had. They came 10 ms after its first publish had returned, and a second after it began to serve, so that front's list of fleets was probably stale. That keeps the story of fleets out of CI.
 - A closed account that asked a closed coordinator for an open fleet's model got 503 for ever, and not 404. `seen: refused` accepts a 503, since an outage can give one.
 - A coordinator that had changed its fleet logged twelve warnings a second for two minutes, with a false cause.
 - A repair found no damage in a store that had lost its WAL together with its count of commits, and that its coordinator refused.
