@@ -49,3 +49,6 @@ To try: hold a doubtful chat for that long, and judge it again. That would make 
 [The sweep on new seeds](../the-sweep-at-the-limits.md) found a bug in this fix. Ten seconds after a slow spell, up to 57% of requests were refused at half of the best rate.
 The margin learnt only from chats that its greatest value would refuse. Once it had that value, none of those was let in, so it never fell, and its refusals kept the overload going.
 Now any chat that ends in time lowers it, and it fades within seconds while the fleet is not full. `test_a_margin_from_a_slow_spell_does_not_last_by_its_own_refusals` shows both.
+
+**One run with real processes did not confirm that.** Five fleets still failed 7 to 54% of their requests ten seconds after a slow spell, and finished 0.45 to 0.70 of their best rates at twice the load.
+Its cores waited 660 s for their host in 185 s, and the median request mostly took longer than when calm, up to 1.9 times. So it does not show whether the host or admission was the cause.
