@@ -154,3 +154,10 @@ Four tests of fleets are a little weaker: `test_moving_jobs` can pass without a 
 - A fleet whose engine crashes again and again may never count as stalled. The script for a fleet without a front failed once after its fix, at a load of 100, and passed twice.
 - After an upgrade, one closed id got 200 while its device hung, and use was 414 against 447. Its short reply was probably stored already. The logs are gone, and longer replies did not repeat it.
 - Runs and batches of 0.4.0 have no twin until a fold touches them. What twins cost at full size is not measured.
+
+### A tester of the fixes for admission
+
+It had `7d7d3a5c`, and one VM of 32 cores for 22 minutes, to learn whether 429s are true after faults and in bursts. Six recorded runs had 96 faults. All 10,685 compared replies were exact, and credit was counted once.
+Work now leaves a dispatcher that stalls. It found [a large line that kept chats out](bugs/a-large-line-waited-for-ever.md#what-the-fix-broke), which is mended, and [an overload that lasts by its own refusals](bugs/refusals-kept-an-overload-alive.md).
+
+Not traced: two batches were still running when one run ended, and two runs went at 45% of their calm pace. Once, a job's stream that was resumed through another fleet ended with an event without a `type`, after that fleet's coordinator had died.

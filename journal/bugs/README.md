@@ -271,6 +271,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 ## Engines
 
+- [Refusals kept an overload alive on an idle fleet](refusals-kept-an-overload-alive.md)
 - [An error in taking a dispatcher's frame hung its chat](a-failed-frame-hung-its-chat.md)
 - [A mirror that was still loading was given up for good](loading-mirror-given-up.md)
 - [A prompt lost its place in line with its engine](place-lost-with-engine.md)

@@ -52,3 +52,6 @@ Now any chat that ends in time lowers it, and it fades within seconds while the 
 
 **One run with real processes did not confirm that.** Five fleets still failed 7 to 54% of their requests ten seconds after a slow spell, and finished 0.45 to 0.70 of their best rates at twice the load.
 Its cores waited 660 s for their host in 185 s, and the median request mostly took longer than when calm, up to 1.9 times. So it does not show whether the host or admission was the cause.
+
+**Three runs on a quiet host** then had fleets 1001, 1004, 1006 and 1009, with eight cores each. Ten seconds after a slow spell or an outage, three of them failed no request. 1006 failed none in one run, and 2 to 17% in the other two.
+At twice their best rates they finished 0.60 to 1.23 of those, and 0.8 or more in 6 of 12. At most 3% were late, and none failed afterwards. The code before this fix did not run beside them, by a mistake in the set-up.

@@ -127,3 +127,22 @@ def test_a_large_line_saves_up_its_share_and_then_holds_its_memory_only_as_long_
     line.assert_exact()
     assert began_at > 0.9 * tokens / (10_000 / 50) and fleet.now - began_at < 0.2 * (tokens / 32 + 10)
     fleet.finish(*chats)
+
+
+def test_a_large_line_keeps_chats_out_only_for_the_tokens_that_it_has_saved():
+    """It saves 400 of the 704 that it needs, and then runs on a fleet that has become idle."""
+    fleet, other = Fleet(kv_bytes=pages_bytes(16)), Link(None)
+    chats = [ask(fleet, 1, max_tokens=20 + at) for at in range(20)]
+    (line,) = submit_many(fleet, 1, 3 * PAGE_TOKENS, 8 * PAGE_TOKENS)
+    while fleet.now < 2:
+        fleet.engine.handle(other, Load(0, 0, [], replies_per_s=10_000.0), fleet.now)
+        if sum(not chat.done for chat in chats) < 20:
+            chats.append(ask(fleet, 1, max_tokens=fleet.rng.randrange(20, 60)))
+        fleet.turn()
+    fleet.engine.handle(other, Load(0, 0, []), fleet.now)
+    fleet.finish(*chats)
+    while not line.tokens:
+        fleet.turn()
+    fleet.finish(ask(fleet, 12 * PAGE_TOKENS, max_tokens=2))
+    assert 3 * PAGE_TOKENS + len(line.tokens) < 400 + PAGE_TOKENS
+    fleet.finish(line)

@@ -256,7 +256,8 @@ class Admission:
             if not (chat := self._next_to_prefill(queue, now)):
                 break
             fed = self._passes.read(chat, is_owed)
-            self._budget.owed_batch_tokens -= is_owed * fed
+            if is_owed or (queue.kind is Kind.BATCH and self._has_savings):
+                self._budget.owed_batch_tokens -= fed
             queue.on_fed(chat, fed)
             allowance.spend(fed, now)
         return False
